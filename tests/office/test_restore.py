@@ -7,7 +7,7 @@ from bank_files import COOPERATIVE_IBAN, PAYER_IBAN, format_details, format_elem
 from bank_office import import_entries
 from console_page import confirm_preview, follow_links, log_in, submit_form
 from cooperative import Cooperative
-from playwright.sync_api import Page
+from playwright.sync_api import Page, expect
 
 pytest_plugins = ["office_fixtures"]
 
@@ -82,3 +82,41 @@ def test_console_ends_both_holds(cooperative: Cooperative, lost_file_id: str, pa
     submit_form(page)
     confirm_preview(page, "lost file 5.00 CHF")
     assert cooperative.run_office("bank", "pay", "second.xml")["total_minor"] == 500
+
+
+def test_treasurer_finishes_the_restore_on_the_command_line(cooperative: Cooperative, lost_file_id: str) -> None:
+    steps = cooperative.run_command("office", "restore-status")
+    assert "1. Blocks and replacements of lost phones" in steps
+    assert "which now would release 2 payments" in steps
+    assert "date=2001-01-01 must be from" in cooperative.get_office_error("confirm-restore-date", "2001-01-01")
+    assert "office resume" in cooperative.get_office_error("release-payments", "--all")
+    assert cooperative.run_office("match-grant", "--suggested")["payment_count"] == 0
+    assert cooperative.run_office("resume")["held_payment_count"] == 2
+    cooperative.run_office("refund-payment", "A")
+    cooperative.run_office("confirm-decisions", "retirements", "prices", "parties", "payments")
+    assert "confirm-decisions blocks" in cooperative.get_office_error("release-payments", "--all")
+    cooperative.run_office("confirm-decisions", "blocks")
+    expected = {"released_payment_count": 1, "released_minor": 500, "held_payment_count": 0}
+    assert cooperative.run_office("release-payments", "--all", "--dry-run") == expected
+    assert cooperative.run_office("release-payments", "--all") == expected
+    cooperative.run_office("confirm-payouts")
+    assert "No step is left" in cooperative.run_command("office", "restore-status")
+    assert cooperative.run_office("owed-grants") == []
+
+
+def test_console_releases_all_held_payments(cooperative: Cooperative, lost_file_id: str, page: Page) -> None:
+    cooperative.run_office("resume")
+    log_in(page, cooperative.start_office())
+    expect(page.get_by_text("Enter again what the restore may have lost. Next: Blocks")).to_be_visible()
+    follow_links(page, "Decide 2 held payments from before the restore", "Confirm the repeated decisions")
+    for checkbox in page.get_by_role("checkbox").all():
+        checkbox.check()
+    submit_form(page)
+    confirm_preview(page, "Still to enter Nothing")
+    follow_links(page, "Continue", "Correct the restore date")
+    submit_form(page)
+    confirm_preview(page, "wait afterwards 2")
+    follow_links(page, "Continue", "Release the held payments")
+    submit_form(page)
+    confirm_preview(page, "Released payments 2", "25.00 CHF")
+    assert cooperative.run_office("held-payments") == []

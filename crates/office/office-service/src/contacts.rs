@@ -21,10 +21,7 @@ impl OfficeService {
     /// Returns the office's end of a contact with a phone.
     pub fn begin_contact(&self, window_bytes: u32) -> Result<impl Responder, ContactError> {
         let time = self.get_time();
-        let contact = self.run_contact_step(false, move |office| {
-            office.note_contact();
-            OfficeContact::new(office, window_bytes, time)
-        })?;
+        let contact = self.run_contact_step(false, move |office| OfficeContact::new(office, window_bytes, time))?;
         Ok(OfficeResponder { service: self, contact: Arc::new(contact.into()) })
     }
 

@@ -23,8 +23,6 @@ pub struct DeliverPayments;
 pub struct Delivery {
     pub payment_count: usize,
     pub amount_wh: u64,
-    /// Drivers whom the treasurer's delivery has skipped, because their phones may hold lost grants.
-    pub deferred_driver_count: usize,
     /// One message for each driver whose grant was refused or has no destination. The others have been credited.
     pub failures: Vec<String>,
 }
@@ -67,11 +65,6 @@ impl DeliveryQueue {
             self.drivers = Some(Deliveries::new(&books.treasury).list_waiting_drivers(record_time)?.into_iter());
         }
         for driver in self.drivers.iter_mut().flatten().take(BATCH_DRIVER_COUNT) {
-            // A phone that collects sends its records along, but a delivery has nothing to check against.
-            if HeldPayments::new(&books.treasury).may_await_lost_grant(driver, self.is_automatic, time)? {
-                delivery.deferred_driver_count += usize::from(!self.is_automatic);
-                continue;
-            }
             // Since the last batch, the account may have been blocked, or its phone may have collected.
             let (Some(key), amount_wh @ 1..) =
                 (books.office.get_member(driver)?.key, HeldPayments::new(&books.treasury).sum_collectable_wh(driver)?)

@@ -39,8 +39,8 @@ fn update_boot_time(file: &File, path: &Path) -> io::Result<()> {
     file.write_all_at(&boot_time.to_le_bytes(), BOOT_TIME_OFFSET)
 }
 
-/// One file per epoch, which holds a [`Token`], the confirmed end and the boot time, an empty one per claimed
-/// charger index, one with the first number of the last epoch that has begun, and one with the time of the last activity.
+/// One file per epoch, which holds a [`Token`], the confirmed end and the boot time, and an empty one per claimed
+/// charger index.
 pub(crate) struct SharedMemoryLease {
     office_key: SecretKey,
     /// The next number of an epoch whose file could not be created, and which only this process can continue.
@@ -60,16 +60,6 @@ impl SharedMemoryLease {
     fn get_path(&self, epoch: Epoch) -> PathBuf {
         let name = hex::encode(self.office_key.derive::<16>("epoch lease name", &epoch));
         Path::new(SHARED_MEMORY_DIRECTORY).join(format!("cowbridge-epoch-{name}"))
-    }
-
-    fn get_last_epoch_path(&self) -> PathBuf {
-        let name = hex::encode(self.office_key.derive::<16>("last epoch name", &()));
-        Path::new(SHARED_MEMORY_DIRECTORY).join(format!("cowbridge-last-epoch-{name}"))
-    }
-
-    fn get_activity_path(&self) -> PathBuf {
-        let name = hex::encode(self.office_key.derive::<16>("activity name", &()));
-        Path::new(SHARED_MEMORY_DIRECTORY).join(format!("cowbridge-activity-{name}"))
     }
 
     fn compute_token(&self, number: RecordNumber) -> Token {
@@ -126,20 +116,8 @@ impl EpochLease for SharedMemoryLease {
 
     fn begin_epoch(&mut self, generation: u32) -> Epoch {
         let epoch = Epoch::new(generation, rand::random());
-        let path = self.get_last_epoch_path();
-        if let Err(error) = fs::write(&path, epoch.get_first_number().to_le_bytes()) {
-            tracing::warn!(%error, ?path, "cannot store the last epoch");
-        }
         self.offer_number(epoch.get_first_number() + 1);
         epoch
-    }
-
-    fn is_last_epoch(&self, epoch: Epoch) -> bool {
-        match fs::read(self.get_last_epoch_path()) {
-            Ok(bytes) => bytes == epoch.get_first_number().to_le_bytes(),
-            // Neither the founding epoch nor one of release 0.3.0 is stored.
-            Err(error) => error.kind() == io::ErrorKind::NotFound,
-        }
     }
 
     fn confirm_numbers(&mut self, end: RecordNumber) {
@@ -153,17 +131,6 @@ impl EpochLease for SharedMemoryLease {
         let mut bytes = [0; _];
         self.lock_file(epoch).ok()?.read_exact_at(&mut bytes, CONFIRMED_END_OFFSET).ok()?;
         Some(RecordNumber::from_le_bytes(bytes)).filter(|&end| end > 0 && Epoch::from_record(end) == epoch)
-    }
-
-    fn store_activity_time(&mut self, time: i64) {
-        // Without the time, a restore holds more payments.
-        let file =
-            OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(self.get_activity_path());
-        _ = file.and_then(|file| file.write_all_at(&time.to_le_bytes(), 0));
-    }
-
-    fn find_activity_time(&self) -> Option<i64> {
-        Some(i64::from_le_bytes(fs::read(self.get_activity_path()).ok()?.try_into().ok()?))
     }
 }
 

@@ -281,11 +281,17 @@ define_actions! {
     Query reports::ListUnmatchedGrants,
     Query reports::Reconcile,
 
+    Command restore::ConfirmDecisions,
     Command restore::ConfirmPayouts,
+    Command restore::ConfirmRestoreDate,
     Query restore::GetPayoutHold,
+    Query restore::GetRestoreStatus,
     Query restore::ListHeldPayments,
+    Query restore::ListOwedGrants,
     Command restore::MatchGrant,
+    Command restore::MatchSuggestedGrants,
     Command restore::RecordLostTransfer,
+    Command restore::ReleaseAllPayments,
     Command restore::ReleasePayments,
     Command restore::Resume,
 

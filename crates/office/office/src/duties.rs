@@ -71,7 +71,7 @@ pub enum Hold {
     #[error("the office was restored, and may lack records that it has signed")]
     Restored,
     #[error("phones have brought {foreign_count} records that another copy of the office signed")]
-    ForeignRecords { foreign_count: usize },
+    ForeignRecords { foreign_count: u64 },
 }
 
 #[derive(Debug)]
@@ -96,7 +96,7 @@ impl Office {
     /// `is_restored` is true from a restore without a mirror until the treasurer resumes.
     pub fn find_hold(&self, is_restored: bool) -> Option<Hold> {
         let status = RecordStatus::new(self);
-        let (missing_count, foreign_count) = (status.count_missing_records(), status.list_foreign_records().len());
+        let (missing_count, foreign_count) = (status.count_missing_records(), status.count_foreign_records());
         match status.find_conflict() {
             Some(conflict) => Some(Hold::Conflict(conflict)),
             None if missing_count > 0 => Some(Hold::MissingRecords { missing_count }),

@@ -34,20 +34,10 @@ impl EpochLease for MemoryLease {
         *self.epoch.insert(Epoch::new(generation, self.random))
     }
 
-    fn is_last_epoch(&self, epoch: Epoch) -> bool {
-        self.epoch.is_none_or(|last_epoch| last_epoch == epoch)
-    }
-
     /// Only another copy of the office on this machine would read the confirmation.
     fn confirm_numbers(&mut self, _: RecordNumber) {}
 
     fn find_confirmed_end(&self, _: Epoch) -> Option<RecordNumber> {
-        None
-    }
-
-    fn store_activity_time(&mut self, _: i64) {}
-
-    fn find_activity_time(&self) -> Option<i64> {
         None
     }
 }

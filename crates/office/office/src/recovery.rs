@@ -34,6 +34,10 @@ fn subtract_records(records: &RecordSet, removed: &RecordSet) -> RecordSet {
     records.iter().flat_map(|run| removed.gaps(run)).collect()
 }
 
+fn count_records(records: &RecordSet) -> u64 {
+    records.iter().map(|run| run.end - run.start).sum()
+}
+
 /// Reads which records are missing or foreign.
 #[derive(Clone, Copy)]
 pub struct RecordStatus<'a> {
@@ -57,6 +61,23 @@ impl<'a> RecordStatus<'a> {
             .collect()
     }
 
+    pub fn count_foreign_records(self) -> u64 {
+        count_records(&subtract_records(self.office.node.get_replica().get_held_records(), &self.office.guard.known))
+    }
+
+    /// For a held record: see [`Self::list_foreign_records`].
+    pub fn is_foreign_record(self, number: RecordNumber) -> bool {
+        !self.office.guard.known.contains(&number)
+    }
+
+    /// Returns how many records were missing at a `resume`, and still are.
+    pub fn count_abandoned_records(self) -> u64 {
+        count_records(&subtract_records(
+            &self.office.guard.abandoned,
+            self.office.node.get_replica().get_held_records(),
+        ))
+    }
+
     /// Returns the records that are known to have been signed, and are neither held nor abandoned.
     pub fn list_missing_records(self) -> RecordSet {
         let held = self.office.node.get_replica().get_held_records();
@@ -67,7 +88,7 @@ impl<'a> RecordStatus<'a> {
 
     /// Returns how many records are known to have been signed and are not held. More may be lost without a trace.
     pub fn count_missing_records(self) -> u64 {
-        self.list_missing_records().iter().map(|run| run.end - run.start).sum()
+        count_records(&self.list_missing_records())
     }
 
     /// Returns whether the lease shows records of another copy that are neither known nor abandoned.

@@ -16,9 +16,6 @@ use crate::{ChargerLifecycle, Office, OfficeError, RecordRecovery};
 /// Drivers of the founding epoch count up from 0, and those of any other from a random number above this one.
 const FIRST_RANDOM_DRIVER: DriverId = DriverId(1 << 20);
 const DRIVERS_PER_RANDOM_STEP: u32 = 16;
-/// After a longer downtime on this machine, the office may have run on another one. A server notes its activity every
-/// 10 minutes.
-const MAX_DOWNTIME_S: u64 = 3_600;
 
 /// Proves that no copy of the office's directory has used a record number. Its state must be where no copy, backup or
 /// disk snapshot includes it. Losing that state is safe: the office then begins a new epoch.
@@ -35,26 +32,15 @@ pub trait EpochLease: Send {
     /// Returns a random epoch of `generation`, and claims its first number.
     fn begin_epoch(&mut self, generation: u32) -> Epoch;
 
-    /// Returns false if any copy has begun an epoch after `epoch`.
-    fn is_last_epoch(&self, epoch: Epoch) -> bool;
-
     /// Notes that the records of the epoch of `end` are durable below it, and so may have left the office.
     fn confirm_numbers(&mut self, end: RecordNumber);
 
     /// Returns the greatest `end` that any copy has confirmed in `epoch`.
     fn find_confirmed_end(&self, epoch: Epoch) -> Option<RecordNumber>;
-
-    /// Notes that a copy has run at `time`.
-    fn store_activity_time(&mut self, time: i64);
-
-    /// Returns the last `time` of [`Self::store_activity_time`] in any copy.
-    fn find_activity_time(&self) -> Option<i64>;
 }
 
 #[derive(Default)]
 pub(crate) struct SigningState {
-    /// Whether this process has had a contact with a phone.
-    has_contact: bool,
     lease: Option<Box<dyn EpochLease>>,
     /// The last record number that this process has claimed.
     claimed_number: Option<RecordNumber>,
@@ -108,34 +94,6 @@ impl Office {
         *may_be_rolled_back = true;
         chargers.disown_logs();
         self.save_records()
-    }
-
-    /// Returns whether the lease shows where the newest held epoch ends and that none follows it, so that no record can
-    /// be lost without a trace. It knows only this machine, so the office must have run here until shortly before `time`.
-    pub fn knows_last_record(&self, time: i64) -> bool {
-        let epoch = Epoch::from_record(self.guard.next_number);
-        let held_end = self.node.get_replica().get_held_records().last().map_or(0, |run| run.end);
-        let Some(lease) = &self.signing.lease else { return false };
-        Epoch::from_record(held_end) <= epoch
-            && lease.find_confirmed_end(epoch).is_some()
-            && lease.is_last_epoch(epoch)
-            && lease.find_activity_time().is_some_and(|last_time| last_time.abs_diff(time) <= MAX_DOWNTIME_S)
-    }
-
-    /// Call it before each transaction. After a restore, call [`Self::knows_last_record`] first.
-    ///
-    /// A downtime ends only after [`Self::note_contact`], because a command alone may run in an abandoned directory.
-    pub fn note_activity(&mut self, time: i64) {
-        let Some(lease) = &mut self.signing.lease else { return };
-        let is_recent = |last_time: i64| last_time.abs_diff(time) <= MAX_DOWNTIME_S;
-        if self.signing.has_contact || lease.find_activity_time().is_none_or(is_recent) {
-            lease.store_activity_time(time);
-        }
-    }
-
-    /// Call it when a phone begins a contact, which can bring the records of another machine.
-    pub fn note_contact(&mut self) {
-        self.signing.has_contact = true;
     }
 
     /// Runs `sign`, and makes all the records that it signs durable together. A conviction brings a replacement grant

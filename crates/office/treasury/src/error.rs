@@ -41,18 +41,32 @@ pub enum TreasuryError {
     Held(String),
     #[error(
         "payment reference={reference} bought {granted_wh} Wh before the restore, but {expected_wh} Wh at the backup's \
-         price; enter the price of that day with `office set-price --effective`, or repeat the chargeback that it has \
-         repaid"
+         price; enter the price of that day with `office set-price --effective`"
     )]
     LostPrice { reference: String, granted_wh: i64, expected_wh: i64 },
     #[error(
         "{0} grants have no payment; import the bank files again, run `office match-grant`, or pass --write-off-unmatched"
     )]
     UnmatchedGrants(u32),
+    #[error(
+        "record={record} has granted {granted_wh} Wh for another amount than payment reference={reference:?}, which buys \
+         {payment_wh} Wh; correct the payment, or pass --repaid-minor with the part of it that has repaid a debt, or 0"
+    )]
+    GrantAmountDiffers { record: cowbridge_protocol::RecordNumber, reference: String, granted_wh: i64, payment_wh: i64 },
+    #[error("repaid_minor={repaid_minor} must be from 0 to {max_minor} for payment reference={reference:?}")]
+    InvalidRepayment { reference: String, repaid_minor: i64, max_minor: i64 },
+    #[error("the office has not been restored from a backup")]
+    NotRestored,
+    #[error("date={date} must be from that of the backup, {backup_date}, to today's, {current_date}")]
+    InvalidRestoreDate { date: String, backup_date: String, current_date: String },
+    #[error("decisions since the backup may be lost; enter them again, then run `office confirm-decisions {0}`")]
+    UnconfirmedDecisions(String),
     #[error("record={0} is not a grant without a payment; see `office unmatched-grants`")]
     UnknownGrant(cowbridge_protocol::RecordNumber),
     #[error("member={member:?} has no payment with reference={reference:?}")]
     NoMemberPayment { member: String, reference: String },
+    #[error("payment reference={0:?} may be from before a restore, and waits for `office release-payments`")]
+    HeldPayment(String),
     #[error("no held payment has reference={0:?}; see `office held-payments`")]
     NotHeld(String),
     #[error(

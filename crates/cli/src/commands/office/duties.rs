@@ -108,11 +108,7 @@ fn run_duties(client: &Client) -> anyhow::Result<Output> {
 }
 
 fn describe_delivery(delivery: &Delivery) -> String {
-    let deferral = (delivery.deferred_driver_count > 0).then(|| {
-        let count = delivery.deferred_driver_count;
-        format!("For 7 days after a restore, only their own phones collect the old payments of {count} members")
-    });
-    let failures = String::from_iter(delivery.failures.iter().chain(&deferral).map(|message| format!("\n{message}")));
+    let failures = String::from_iter(delivery.failures.iter().map(|message| format!("\n{message}")));
     format!(
         "Credited {} from {} uncollected payments{failures}",
         format_kwh(delivery.amount_wh),

@@ -345,10 +345,11 @@ fn describe_unmatched_grants(grants: &[Grant], csv: &CsvOption) -> anyhow::Resul
 fn describe_held_payments(payments: &[HeldPayment], csv: &CsvOption) -> anyhow::Result<Output> {
     let describe_payment = |row: &HeldPayment| {
         let (energy, record) = (format_energy(row.amount_wh), row.record.map(|record| record.to_string()));
-        let (member, reference) = (row.member.clone(), row.reference.clone());
-        vec![format_time(row.time), member, reference, energy, row.reason.to_string(), record.unwrap_or_default()]
+        let (member, reference, reason) = (row.member.clone(), row.reference.clone(), row.reason.to_string());
+        let suggested = if row.is_suggested { "yes" } else { "" }.into();
+        vec![format_time(row.time), member, reference, energy, reason, record.unwrap_or_default(), suggested]
     };
-    let columns = &["time", "member_id", "reference", "kwh", "reason", "record"];
+    let columns = &["time", "member_id", "reference", "kwh", "reason", "record", "suggested"];
     let table = Table { columns, rows: payments.iter().map(describe_payment).collect() };
     Ok(Output::new(&payments, csv.emit_table(&table)?))
 }

@@ -4,19 +4,18 @@ use axum::response::{IntoResponse, Response};
 use cowbridge_office_service::ErrorKind;
 use cowbridge_office_service::lookup::{BuildStatements, GetBacklog, GetJournal, ListStatements, ListTariffs};
 use cowbridge_office_service::reports::Reconcile;
-use cowbridge_office_service::restore::{GetPayoutHold, ListHeldPayments};
-use cowbridge_treasury::{
-    Account, AccountBalance, HeldPayment, Paged, Reconciliation, StatementSummary, TariffRow, TariffState,
-};
+use cowbridge_office_service::restore::GetPayoutHold;
+use cowbridge_treasury::{Account, AccountBalance, Paged, Reconciliation, StatementSummary, TariffRow, TariffState};
 use maud::{Markup, html};
 
+use super::restore::render_restore;
 use crate::format::{format_count, format_date, format_kwh, format_sentence, format_time, format_vat_rate};
 use crate::forms::render_select;
 use crate::layout::{Page, render_head};
 use crate::messages::explain_message;
 use crate::operations::books::{CLOSE_PERIOD, EXPORT_STATEMENTS};
 use crate::operations::prices::{SET_PRICE, WITHDRAW_PRICE};
-use crate::operations::recovery::{CONFIRM_PAYOUTS, DECIDE_HELD_PAYMENT, RECORD_LOST_TRANSFER, RESUME};
+use crate::operations::recovery::{CONFIRM_PAYOUTS, RECORD_LOST_TRANSFER, RESUME};
 use crate::statements::render_statements;
 use crate::view::{Download, View, create_error};
 use crate::widgets::{
@@ -53,7 +52,7 @@ pub fn render_books(view: &View) -> anyhow::Result<Page> {
             (render_tile("Sold", &format_kwh(books.sold_wh), "in final sessions"))
             (render_tile("Given", &format_kwh(books.made_good_wh), "at the cooperative's cost"))
         }
-        (render_held_payments(view)?)
+        (render_restore(view)?)
         section #money {
             h2 { "Money" }
             (render_accounts(view, &books)) p.note {
@@ -78,28 +77,6 @@ pub fn render_books(view: &View) -> anyhow::Result<Page> {
         @if books.close_time.is_none() { (CLOSE_PERIOD.render_button(view, &[])) }
     };
     Ok(Page::new(format!("Period {}", books.period), body).with_actions(actions))
-}
-
-fn render_held_payments(view: &View) -> anyhow::Result<Markup> {
-    let page = Paged::select(view.query(ListHeldPayments)?, view.fields.get_page_index()?);
-    let describe_payment = |row: &HeldPayment| {
-        render_cells![
-            html! { time { (format_date(row.time)) } small { (row.reference) } },
-            render_member_link(&row.member, None),
-            format_kwh(row.amount_wh),
-            format_sentence(&row.reason.to_string()),
-            DECIDE_HELD_PAYMENT.render_labelled_button(view, "Decide", &[("reference", &row.reference)]),
-        ]
-    };
-    Ok(html! {
-        @if !page.rows.is_empty() {
-            section #held-payments {
-                h2 { "Payments that wait after the restore" }
-                (render_table(["Date", "Member", ">Credit", "Reason", ""], page.rows.iter().map(describe_payment), ""))
-                (render_pager(view, page.has_more)?)
-            }
-        }
-    })
 }
 
 fn render_accounts(view: &View, books: &Reconciliation) -> Markup {

@@ -237,7 +237,7 @@ fn render_payments(view: &View, statement: &Statement, held_references: &[String
         let state = match payment.state.as_str() {
             "collected" => render_badge(Severity::Success, text),
             "uncollected" if held_references.contains(&payment.reference) => html! {
-                (render_badge(Severity::Warning, "held")) small { "It waits until the treasurer finishes the restore." }
+                (render_badge(Severity::Warning, "held")) small { "It may be from before the restore, and waits for the treasurer." }
             },
             "uncollected" => html! {
                 (render_badge(Severity::Warning, text)) small { (describe_next_step(&statement.member)) }

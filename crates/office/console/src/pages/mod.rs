@@ -11,6 +11,7 @@ mod office;
 mod plots;
 mod policies;
 pub mod receipt;
+mod restore;
 mod search;
 mod today;
 

@@ -4,12 +4,13 @@ use cowbridge_office::AlarmKind;
 use cowbridge_office_service::bank::{FindBankAccount, PlanTransfers};
 use cowbridge_office_service::lookup::{GetBacklog, ListChargers, ListStoppedChargers};
 use cowbridge_office_service::reports::Reconcile;
-use cowbridge_office_service::restore::ListHeldPayments;
+use cowbridge_office_service::restore::GetRestoreStatus;
 use cowbridge_treasury::banking::AccountHolder;
 use cowbridge_treasury::{Backlog, Caveat, DAY_S, Reconciliation, Standing};
 use maud::html;
 
 use super::charger_health::{ChargerHealth, ProblemKind, assess_chargers, render_charger_table};
+use super::restore::list_restore_tasks;
 use crate::format::{format_age, format_count, format_duration, format_kwh, format_number};
 use crate::layout::Page;
 use crate::messages::{explain_message, format_member};
@@ -88,11 +89,8 @@ impl TaskList<'_> {
 
     fn add_bank_tasks(&mut self, backlog: &Backlog) -> anyhow::Result<()> {
         let view = self.view;
-        if !backlog.is_on_hold
-            && let count @ 1.. = view.query(ListHeldPayments)?.len()
-        {
-            let text = format!("Decide {} from before the restore", format_count(count, "held payment"));
-            self.add_task(Severity::Warning, "/books", text);
+        for (severity, text) in list_restore_tasks(&view.query(GetRestoreStatus)?) {
+            self.add_task(severity, "/books", text);
         }
         if backlog.unmatched_count > 0 {
             let (count, amount) = (

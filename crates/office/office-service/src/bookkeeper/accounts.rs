@@ -1,10 +1,10 @@
 //! Enrolling and replacing a phone, blocking an account and closing it.
 
-use cowbridge_office::{AccountKeys, OfficeError, PendingEntries, RecordStatus};
+use cowbridge_office::{AccountKeys, OfficeError, PendingEntries};
 use cowbridge_protocol::{DriverId, PublicKey};
 use cowbridge_treasury::{
     DAY_S, Grants, InvitationRow, Invitations, LateSaleIndex, LateSaleState, Members, NetworkReports, PhoneLinks,
-    Positions, RestoreHold, Result, TreasuryError,
+    Positions, Result, TreasuryError,
 };
 use serde::{Deserialize, Serialize};
 
@@ -39,10 +39,6 @@ impl Bookkeeper {
         }
         let driver = AccountKeys::new(&mut self.office).enroll_member(key, &row.format_key(), time)?.driver;
         PhoneLinks::new(&self.treasury).link_driver(driver, &row.format_key())?;
-        // A missing record may be the enrolment of an earlier phone.
-        if key_driver.is_none() && RecordStatus::new(&self.office).count_missing_records() == 0 {
-            RestoreHold::new(&self.treasury).add_new_driver(driver)?;
-        }
         self.store_records(time)
     }
 

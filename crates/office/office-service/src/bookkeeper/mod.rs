@@ -15,8 +15,7 @@ use cowbridge_office::{Checkpoints, Office, Replacements};
 use cowbridge_protocol::RecordNumber;
 
 use cowbridge_treasury::{
-    BalanceIndex, LedgerFacts, ProgressTracker, RestoreHold, Result, ReturnedGrants, SessionIndex, Treasury,
-    TreasuryError,
+    BalanceIndex, LedgerFacts, ProgressTracker, Result, ReturnedGrants, SessionIndex, Treasury, TreasuryError,
 };
 
 pub use self::accounts::AccountChange;
@@ -90,7 +89,6 @@ impl Bookkeeper {
         // Only the outermost transaction syncs the records.
         if !self.treasury.is_in_transaction() {
             self.commit_records(time)?;
-            self.note_activity(time)?;
         } else {
             self.store_new_records(time)?;
         }
@@ -101,7 +99,7 @@ impl Bookkeeper {
             books.office.end_batch(is_nested).map_err(TreasuryError::from)?;
             let value = result?;
             books.store_records(time)?;
-            ReturnedGrants::new(&books.treasury).match_returned_grants(&books.office, false, time)?;
+            ReturnedGrants::new(&books.treasury).match_returned_grants(&books.office, time)?;
             books.update_positions(time)?;
             Ok(value)
         });
@@ -148,14 +146,6 @@ impl Bookkeeper {
     pub(crate) fn check_lease(&mut self) -> Result<()> {
         if self.mirror.is_none() {
             self.office.note_missing_mirror()?;
-        }
-        Ok(())
-    }
-
-    /// Call it outside a transaction. A hold may not have asked for the previous activity yet, so it notes none.
-    fn note_activity(&mut self, time: i64) -> Result<()> {
-        if !RestoreHold::new(&self.treasury).load_payment_hold()?.is_active() {
-            self.office.note_activity(time);
         }
         Ok(())
     }

@@ -55,12 +55,14 @@ impl Bookkeeper {
             RestoreHold::new(treasury).store_possible_rollback()?;
         }
         let registry = office.get_registry()?;
-        let applied = registry.list_applied_records();
+        let (applied, mut foreign_time) = (registry.list_applied_records(), None);
         for &number in position.unstored_records.iter().chain(&applied[position.record_count..]) {
             if let Some(record) = office.read_signed_record(number) {
                 RecordIndex::new(treasury).insert_record(&record)?;
             }
-            RestoreHold::new(treasury).remove_awaited_record(number)?;
+            if RecordStatus::new(office).is_foreign_record(number) {
+                foreign_time = foreign_time.max(AccountReader::new(office).find_signing_time(number));
+            }
             if let Some((driver, grant)) = registry.find_grant(number) {
                 BalanceIndex::new(treasury).store_account(office, driver, time)?;
                 Grants::new(treasury).book_grant(office, driver, grant, time)?;
@@ -86,8 +88,8 @@ impl Bookkeeper {
         if problem.is_some() && self.is_stale_copy()? {
             RestoreHold::new(&self.treasury).hold_stale_copy()?;
         }
-        RestoreHold::new(&self.treasury).set_restore_time(&self.office, time)?;
-        RestoreHold::new(&self.treasury).expire_awaited_records(time)?;
+        RestoreHold::new(&self.treasury).set_restore_time(time)?;
+        foreign_time.map_or(Ok(()), |time| RestoreHold::new(&self.treasury).raise_restore_day(time))?;
         RecordIndex::new(&self.treasury).store_record_problem(problem.as_deref())
     }
 
@@ -127,6 +129,6 @@ impl Bookkeeper {
     pub fn receive_request(&mut self, request: &TopUpRequest, time: i64) -> Result<()> {
         RecordRecovery::new(&mut self.office).receive_request(request, time)?;
         self.store_records(time)?;
-        ReturnedGrants::new(&self.treasury).match_returned_grants(&self.office, false, time)
+        ReturnedGrants::new(&self.treasury).match_returned_grants(&self.office, time)
     }
 }

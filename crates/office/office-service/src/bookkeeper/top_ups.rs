@@ -1,7 +1,7 @@
 //! Turns payments into grants: the treasury lists what is due, the office signs, and the treasury books the record.
 
 use cowbridge_office::{Destinations, OfficeError, split_amount};
-use cowbridge_protocol::{ChargerId, DriverId, GrantValue, MAX_GRANT_PART_COUNT, TopUpRequest, merge_parts};
+use cowbridge_protocol::{ChargerId, DriverId, MAX_GRANT_PART_COUNT, TopUpRequest, merge_parts};
 use cowbridge_treasury::{
     Deliveries, Grants, HeldPayments, Members, Payment, Payments, Result, ReturnedGrants, TreasuryError,
     compute_match_key,
@@ -52,32 +52,13 @@ impl<'a> TopUps<'a> {
             let parts_wh = &request.parts_wh[..request.parts_wh.len().min(MAX_GRANT_PART_COUNT)];
             Deliveries::new(&self.books.treasury).store_requested_parts(driver, parts_wh)?;
         }
-        self.credit_unheld_payments(driver, request, member.is_some())
+        self.credit_payments(driver, request)
     }
 
     /// Like [`Self::collect_payments`], for a `request` that need not come from the driver's phone.
     pub fn credit_payments(&mut self, driver: DriverId, request: &TopUpRequest) -> Result<Collection> {
-        self.credit_unheld_payments(driver, request, false)
-    }
-
-    fn credit_unheld_payments(
-        &mut self,
-        driver: DriverId,
-        request: &TopUpRequest,
-        is_at_desk: bool,
-    ) -> Result<Collection> {
-        let (owner, mut payments) = (Members::new(&self.books.treasury).get_owner(driver)?, Vec::new());
-        for payment in HeldPayments::new(&self.books.treasury).list_collectable(driver, is_at_desk)? {
-            // Otherwise it has been credited to a member who is still missing after a restore.
-            if self
-                .books
-                .office
-                .find_top_up(&Grants::new(&self.books.treasury).choose_grant_reference(&self.books.office, &payment)?)?
-                .is_none()
-            {
-                payments.push(payment);
-            }
-        }
+        let owner = Members::new(&self.books.treasury).get_owner(driver)?;
+        let mut payments = HeldPayments::new(&self.books.treasury).list_collectable(driver)?;
         let held_payment_count =
             Grants::new(&self.books.treasury).list_uncollected_payments(driver)?.len() - payments.len();
         if request.parts_wh.is_empty() {
@@ -109,7 +90,9 @@ impl<'a> TopUps<'a> {
         let driver = driver.ok_or(TreasuryError::UnknownWallet)?;
         let (treasury, owner) = (&self.books.treasury, Members::new(&self.books.treasury).get_owner(driver)?);
         let stored = Payments::new(treasury).list_payments(reference)?.pop();
-        let record_payment = |time| Payments::new(treasury).insert_desk_payment(reference, &owner, amount_wh, time);
+        let record_payment = |value_minor, time| {
+            Payments::new(treasury).insert_desk_payment(reference, &owner, amount_wh, value_minor, time)
+        };
         if let Some((credited_driver, grant)) = credited {
             if (credited_driver, grant.sum_amount_wh()) != (driver, amount_wh.into()) {
                 let (driver, amount_wh) = (credited_driver, grant.sum_amount_wh());
@@ -117,23 +100,19 @@ impl<'a> TopUps<'a> {
             }
             // A crash after the signature, or a restore, has lost the payment. It was made at the price of that time.
             if stored.is_none()
-                && ReturnedGrants::new(treasury).list_unpaid_grants()?.iter().any(|row| row.record == grant.record)
+                && let Some(unpaid) = Grants::new(treasury).find_unpaid_grant(grant.record)?
             {
-                record_payment(grant.time.unwrap_or(self.time))?;
+                record_payment(unpaid.stated_value_minor, grant.time.unwrap_or(self.time))?;
             }
             return Ok(DeskTopUp { driver, amount_wh, is_repeated: true });
         }
         let is_same = |stored: &Payment| stored.belongs_to(&owner) && stored.amount_wh == i64::from(amount_wh);
         let payment = match stored {
             Some(stored) if is_same(&stored) && stored.void_kind.is_none() => {
-                if HeldPayments::new(treasury)
-                    .list_collectable(driver, true)?
-                    .iter()
-                    .all(|payment| payment.id != stored.id)
-                {
+                if HeldPayments::new(treasury).list_collectable(driver)?.iter().all(|payment| payment.id != stored.id) {
                     return Err(match stored.record {
                         Some(_) => Payments::new(treasury).describe_conflict(&stored)?,
-                        None => TreasuryError::Held(format!("payment reference={reference} may predate a restore")),
+                        None => TreasuryError::HeldPayment(reference.into()),
                     });
                 }
                 stored
@@ -147,7 +126,7 @@ impl<'a> TopUps<'a> {
                      repeat it once phones have brought the records"
                 )));
             }
-            None => record_payment(self.time)?,
+            None => record_payment(None, self.time)?,
         };
         self.sign_top_up(request, &payment)?;
         Ok(DeskTopUp { driver, amount_wh, is_repeated: false })
@@ -161,11 +140,11 @@ impl<'a> TopUps<'a> {
             && grant.time.is_none_or(|signing_time| signing_time == time)
             && let Ok(amount_wh) = grant.sum_amount_wh().try_into()
             && payments.list_payments(&reference)?.is_empty()
-            && Grants::new(&self.books.treasury).list_unmatched_grants()?.iter().any(|row| row.record == grant.record)
+            && let Some(unpaid) = Grants::new(&self.books.treasury).find_unpaid_grant(grant.record)?
         {
             let owner = Members::new(&self.books.treasury).get_owner(driver)?;
-            payments.insert_desk_payment(&reference, &owner, amount_wh, time)?;
-            ReturnedGrants::new(&self.books.treasury).match_returned_grants(office, false, self.time)?;
+            payments.insert_desk_payment(&reference, &owner, amount_wh, unpaid.stated_value_minor, time)?;
+            ReturnedGrants::new(&self.books.treasury).match_returned_grants(office, self.time)?;
         }
         Ok(())
     }
@@ -213,12 +192,10 @@ impl<'a> TopUps<'a> {
         if let Some((driver, grant)) = self.books.office.find_top_up(&reference)? {
             return Err(OfficeError::ReferenceReused { reference, driver, amount_wh: grant.sum_amount_wh() }.into());
         }
-        let value =
-            GrantValue { value_minor: payment.value_minor, repaid_minor: payment.amount_minor - payment.value_minor };
         self.books.office.sign_top_up(
             &TopUpRequest { parts_wh, ..request.clone() },
             &reference,
-            Some(value),
+            Some(payment.get_grant_value()),
             self.time,
         )?;
         self.books.store_records(self.time)

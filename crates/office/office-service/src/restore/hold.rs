@@ -1,12 +1,15 @@
 //! The treasurer's steps after a restore.
 
 use anyhow::ensure;
-use cowbridge_office::RecordRecovery;
+use cowbridge_office::{RecordRecovery, RecordStatus};
 use cowbridge_protocol::RecordNumber;
 use cowbridge_treasury::banking::AccountHolder;
 use cowbridge_treasury::{
-    Grant, HeldPayment, HeldPayments, LostTransfers, RestoreHold, Resumption, ReturnedGrants, Treasury,
+    BulkDecision, DAY_S, DecisionKind, Grant, Grants, HeldPayment, HeldPayments, LostDecisions, LostTransfers,
+    OwedGrant, RestoreHold, RestoreStatus, Resumption, ReturnedGrants, Treasury,
 };
+use jiff::civil::{Date, Time};
+use jiff::tz::Offset;
 use serde::{Deserialize, Serialize};
 
 use crate::money::check_text;
@@ -15,7 +18,53 @@ use crate::{Command, Context, Query};
 /// Keeps sums of transfers within 64 bits.
 const MAX_TRANSFER_MINOR: i64 = 100_000_000_000;
 
-/// Ends the hold that follows a restore, except that on payment files.
+#[derive(Deserialize, Serialize)]
+pub struct GetRestoreStatus;
+
+impl Query for GetRestoreStatus {
+    type Output = RestoreStatus;
+
+    fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<RestoreStatus> {
+        Ok(treasury.read_atomically(|| RestoreStatus::load(treasury))?)
+    }
+}
+
+/// Sets the last date on which the lost office can have worked. Payments that were booked up to it wait.
+#[derive(Deserialize, Serialize)]
+pub struct ConfirmRestoreDate {
+    pub date: Date,
+}
+
+impl Command for ConfirmRestoreDate {
+    type Output = RestoreStatus;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<RestoreStatus> {
+        let day = Offset::UTC.to_timestamp(self.date.to_datetime(Time::midnight()))?.as_second().div_euclid(DAY_S);
+        context.books.store_records(context.time)?;
+        RestoreHold::new(&context.books.treasury).confirm_restore_day(day, context.time)?;
+        Ok(RestoreStatus::load(&context.books.treasury)?)
+    }
+}
+
+/// Takes the treasurer's word that the lost decisions of `kinds` have been entered again. Returns the other kinds.
+#[derive(Deserialize, Serialize)]
+pub struct ConfirmDecisions {
+    pub kinds: Vec<DecisionKind>,
+}
+
+impl Command for ConfirmDecisions {
+    type Output = Vec<DecisionKind>;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Self::Output> {
+        let decisions = LostDecisions::new(&context.books.treasury);
+        decisions.confirm_decisions(&self.kinds)?;
+        Ok(decisions.list_unconfirmed_kinds()?)
+    }
+}
+
+/// Ends the hold that follows a restore, except that on payments and payment files.
 #[derive(Default, Deserialize, Serialize)]
 pub struct Resume {
     /// Whether grants that still have no payment become make-goods. Otherwise they are an error.
@@ -114,7 +163,32 @@ impl Command for ReleasePayments {
 
     fn run(self, context: &mut Context) -> anyhow::Result<()> {
         let payments = HeldPayments::new(&context.books.treasury);
-        Ok(self.references.iter().try_for_each(|reference| payments.release_payment(reference))?)
+        Ok(self.references.iter().try_for_each(|reference| payments.release_payment(reference, context.time))?)
+    }
+}
+
+/// Like [`ReleasePayments`], for every payment that waits only because it may be from before the restore.
+#[derive(Default, Deserialize, Serialize)]
+pub struct ReleaseAllPayments {
+    /// Whether records that the office knows to be missing are taken as lost for good. Otherwise they are an error.
+    pub ignores_missing_records: bool,
+}
+
+impl Command for ReleaseAllPayments {
+    type Output = BulkDecision;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<BulkDecision> {
+        context.books.require_all_records()?;
+        context.books.refresh_if_complete(context.time)?;
+        let release = HeldPayments::new(&context.books.treasury).release_all_payments(context.time)?;
+        let missing_count = RecordStatus::new(&context.books.office).count_abandoned_records();
+        ensure!(
+            missing_count == 0 || release.payment_count == 0 || self.ignores_missing_records,
+            "{missing_count} records of the lost office have not come back, and may be grants for these payments; wait \
+             for them, or pass --ignore-missing-records"
+        );
+        Ok(release)
     }
 }
 
@@ -123,6 +197,9 @@ impl Command for ReleasePayments {
 pub struct MatchGrant {
     pub record: RecordNumber,
     pub reference: String,
+    /// The part of the payment that has repaid a debt. It is required if the grant is for another amount.
+    #[serde(default)]
+    pub repaid_minor: Option<i64>,
 }
 
 impl Command for MatchGrant {
@@ -131,6 +208,31 @@ impl Command for MatchGrant {
 
     fn run(self, context: &mut Context) -> anyhow::Result<Grant> {
         let grants = ReturnedGrants::new(&context.books.treasury);
-        Ok(grants.assign_grant(&context.books.office, self.record, &self.reference, context.time)?)
+        Ok(grants.assign_grant(&context.books.office, self.record, &self.reference, self.repaid_minor, context.time)?)
+    }
+}
+
+/// Like [`MatchGrant`], for every held payment that has a suggested grant.
+#[derive(Deserialize, Serialize)]
+pub struct MatchSuggestedGrants;
+
+impl Command for MatchSuggestedGrants {
+    type Output = BulkDecision;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<BulkDecision> {
+        context.books.refresh_if_complete(context.time)?;
+        Ok(HeldPayments::new(&context.books.treasury).match_suggested_grants(&context.books.office, context.time)?)
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct ListOwedGrants;
+
+impl Query for ListOwedGrants {
+    type Output = Vec<OwedGrant>;
+
+    fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<Self::Output> {
+        Ok(Grants::new(treasury).list_owed_grants(None)?)
     }
 }

@@ -229,7 +229,9 @@ impl History {
                 payments.retain(|payment| payment.kind == "bank");
                 payments.sort_by_key(|payment| (payment.state != "uncollected", payment.amount_wh != grant.amount_wh));
                 let mut references = payments.into_iter().map(|payment| payment.reference);
-                if references.any(|reference| self.try_action(MatchGrant { record: grant.record, reference })) {
+                if references.any(|reference| {
+                    self.try_action(MatchGrant { record: grant.record, reference, repaid_minor: None })
+                }) {
                     self.seen_states.insert("matched grant");
                 }
             }

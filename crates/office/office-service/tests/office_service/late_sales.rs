@@ -106,10 +106,9 @@ fn debt_of_a_late_sale_is_repaid_once_after_a_restore() {
     assert_eq!(cooperative.get_balances_minor([Chargebacks, PrepaidCredit, Losses]), [0, -5_200, 0]);
 }
 
-/// An open bug: see `journal/price-difference-repays-surplus.md`. The lost office converts B at 0.40, and the sale that
-/// causes 20 kWh of surplus credit is accepted 40 days after the restore.
+/// The lost office converts B at 0.40, and the sale that causes 20 kWh of surplus credit is accepted 40 days after the
+/// restore.
 #[test]
-#[should_panic(expected = "the member owes the whole surplus credit")]
 fn price_difference_repays_no_surplus_credit_long_after_the_restore() {
     let [control_minor, debt_minor] = [false, true].map(|has_backdated_price| {
         let mut cooperative = create_cooperative();
@@ -129,6 +128,8 @@ fn price_difference_repays_no_surplus_credit_long_after_the_restore() {
         cooperative.import_dated_payments(&row);
         cooperative.call(Resume::default());
         cooperative.advance_time(40 * DAY_S);
+        // Surplus credit has the price of its day.
+        cooperative.call(build_price(40, 30));
         cooperative.call(build_decision(None, true));
         cooperative.spread_updates_among(0..5);
         cooperative.reconcile_books().accounts[Chargebacks as usize].closing_minor

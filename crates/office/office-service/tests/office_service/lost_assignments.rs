@@ -3,12 +3,12 @@
 use cowbridge_office_service::bank_decisions::{AssignTransaction, UndoDecision};
 use cowbridge_office_service::money::{MakeGood, VoidPayment};
 use cowbridge_office_service::reports::ListUnmatchedGrants;
-use cowbridge_office_service::restore::{ListHeldPayments, MatchGrant, ReleasePayments, Resume};
+use cowbridge_office_service::restore::{ListHeldPayments, MatchGrant, MatchSuggestedGrants, ReleasePayments, Resume};
 use cowbridge_treasury::Account::*;
 use cowbridge_treasury::{Correction, DAY_S};
 
 use crate::cooperative::Cooperative;
-use crate::lost_decisions::collect_by_phone;
+use crate::lost_decisions::{collect_by_phone, finish_restore};
 use crate::reused_references::{create_cooperative, import_rows};
 
 const TRANSACTION_ID: &str = "2026-12-01/C/1";
@@ -43,7 +43,8 @@ fn lose_correction(referenced_member: usize, is_collected_again: bool) -> Cooper
 /// Asserts that each member has one grant, and that M0 owes its value.
 #[track_caller]
 fn assert_correction(cooperative: &mut Cooperative) {
-    cooperative.call(Resume::default());
+    cooperative.call(MatchSuggestedGrants);
+    finish_restore(cooperative);
     for member in [0, 1] {
         collect_by_phone(cooperative, member);
         assert_eq!(cooperative.get_statement(member, None).balance.granted_wh, 10_000, "member={member}");
@@ -81,9 +82,14 @@ fn treasurer_decides_between_an_assignment_and_a_grant_of_another_member() {
         let mut cooperative = lose_correction(UNKNOWN_MEMBER, is_collected_again);
         assign_credit(&cooperative, "M1");
         cooperative.spread_updates();
+        // The second assignment of a collected credit has the reference ID~2.
+        assert_eq!(cooperative.call(MatchSuggestedGrants).payment_count, usize::from(is_collected_again));
         cooperative.assert_refusal(Resume::default(), "1 grants have no payment");
-        let finding =
-            || MatchGrant { record: cooperative.call(ListUnmatchedGrants)[0].record, reference: TRANSACTION_ID.into() };
+        let finding = || MatchGrant {
+            record: cooperative.call(ListUnmatchedGrants)[0].record,
+            reference: TRANSACTION_ID.into(),
+            repaid_minor: None,
+        };
         if !is_collected_again {
             cooperative.assert_refusal(finding(), "has no payment");
             cooperative.call(ReleasePayments { references: vec![TRANSACTION_ID.into()] });
@@ -160,7 +166,7 @@ fn reference_of_an_owed_grant_can_be_credited_to_another_member() {
         cooperative.restore_office("office", &["backup"]);
         cooperative.call(VoidPayment { reference: "A".into() });
         collect_by_phone(&mut cooperative, 0);
-        cooperative.call(Resume::default());
+        finish_restore(&cooperative);
         enter_payment(&cooperative, "M1");
         assert_eq!(collect_by_phone(&mut cooperative, 1).amount_wh, 10_000, "is_make_good={is_make_good}");
         assert_eq!(cooperative.get_balances_minor([Chargebacks, PrepaidCredit]), [400, -800]);

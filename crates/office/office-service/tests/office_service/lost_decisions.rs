@@ -11,14 +11,16 @@ use cowbridge_office_service::imports::{ImportChargers, ImportMembers};
 use cowbridge_office_service::invitations::{CreateInvitation, ListInvitations, RedeemInvitation, RevokeInvitation};
 use cowbridge_office_service::money::{ClosePeriod, MakeGood, RefundPayment, SetOrganization, VoidPayment};
 use cowbridge_office_service::reports::{GetMember, ListMakeGoods, ListUnmatchedGrants};
-use cowbridge_office_service::restore::{ConfirmPayouts, MatchGrant, RecordLostTransfer, Resume};
+use cowbridge_office_service::restore::{
+    ConfirmDecisions, ConfirmPayouts, MatchGrant, RecordLostTransfer, ReleaseAllPayments, Resume,
+};
 use cowbridge_office_service::retirement::CancelRetirement;
 use cowbridge_office_service::validators::{GetValidatorPolicy, PublishPlan, SetAutomaticPlans};
 use cowbridge_office_service::{Actor, Collection, ErrorKind, Execute};
 use cowbridge_protocol::{ChargerId, PublicKey, SecretKey};
 use cowbridge_treasury::Account::*;
 use cowbridge_treasury::banking::{AccountHolder, BankAccount, PaymentFile};
-use cowbridge_treasury::{Correction, DAY_S, Organization, Role, StaffAccount, StaffAccounts, Treasury};
+use cowbridge_treasury::{Correction, DAY_S, DecisionKind, Organization, Role, StaffAccount, StaffAccounts, Treasury};
 use serde_json::json;
 
 use crate::cooperative::{Cooperative, build_file, build_price, copy_directory};
@@ -56,6 +58,20 @@ pub fn collect_by_phone(cooperative: &mut Cooperative, phone: usize) -> Collecti
     answer.summary
 }
 
+/// Confirms every kind of decision, and releases the held payments in bulk. Returns their number.
+#[track_caller]
+pub fn release_all_payments(cooperative: &Cooperative) -> usize {
+    cooperative.call(ConfirmDecisions { kinds: DecisionKind::ALL.into() });
+    cooperative.call(ReleaseAllPayments { ignores_missing_records: true }).payment_count
+}
+
+/// Resumes, and releases the held payments. Returns their number.
+#[track_caller]
+pub fn finish_restore(cooperative: &Cooperative) -> usize {
+    cooperative.call(Resume::default());
+    release_all_payments(cooperative)
+}
+
 fn invite_member(cooperative: &Cooperative, member: &str) -> String {
     cooperative.call(CreateInvitation { member: member.into(), replaces_phone: true }).code
 }
@@ -82,7 +98,7 @@ fn lose_payment_file(cooperative: &mut Cooperative) -> PaymentFile {
 fn payment_file_that_the_bank_has_not_executed_yet_is_not_written_again() {
     let mut cooperative = create_cooperative();
     let file_id = lose_payment_file(&mut cooperative).file_id;
-    cooperative.call(Resume::default());
+    finish_restore(&cooperative);
     cooperative.call(ClosePeriod::default());
     assert!(cooperative.get_statement(0, Some(1)).number > Some(2_000_000));
     cooperative.assert_refusal(build_payment_request(), "confirm-payouts");
@@ -132,7 +148,7 @@ fn refunded_payment_is_not_also_credited() {
     cooperative.restore_office("office", &["backup"]);
     cooperative.call(RecordLostTransfer { file_id, holder: AccountHolder::Member("M0".into()), amount_minor: 4_000 });
     cooperative.import_payments("B,M0,4.00\nC,M1,4.00");
-    cooperative.call(Resume::default());
+    assert_eq!(finish_restore(&cooperative), 1);
     assert_eq!([0, 1].map(|member| cooperative.try_collect(member, ChargerId(0)).unwrap().amount_wh), [0, 10_000]);
     cooperative.call(RefundPayment { reference: "A".into() });
     assert_eq!(cooperative.try_collect(0, ChargerId(0)).unwrap().amount_wh, 10_000);
@@ -140,7 +156,7 @@ fn refunded_payment_is_not_also_credited() {
 }
 
 #[test]
-fn moved_payment_follows_its_grant_and_links_no_phone() {
+fn grant_of_a_moved_payment_waits_for_the_repeated_move_and_links_no_phone() {
     let mut cooperative = create_cooperative();
     cooperative.back_up_office();
     cooperative.import_payments("A,M0,40.00");
@@ -149,11 +165,15 @@ fn moved_payment_follows_its_grant_and_links_no_phone() {
     cooperative.restore_office("office", &["backup"]);
     cooperative.import_payments("A,M0,40.00");
     assert_eq!(collect_by_phone(&mut cooperative, 1).member_id.as_deref(), Some("M1"));
-    cooperative.call(Resume::default());
+    cooperative.assert_refusal(Resume::default(), "1 grants have no payment");
+    assert_eq!(cooperative.try_collect(0, ChargerId(0)).unwrap().held_payment_count, 1);
+    cooperative.call(VoidPayment { reference: "A".into() });
+    cooperative.import_payments("A,M1,40.00");
+    assert_eq!(finish_restore(&cooperative), 0);
     cooperative.import_payments("B,M0,4.00");
     assert_eq!(collect_by_phone(&mut cooperative, 1).amount_wh, 0);
     assert_eq!(cooperative.try_collect(0, ChargerId(0)).unwrap().amount_wh, 10_000);
-    assert_eq!([0, 1].map(|member| cooperative.get_statement(member, None).payments.len()), [1, 1]);
+    assert_eq!([0, 1].map(|member| cooperative.get_statement(member, None).payments.len()), [2, 1]);
     assert_eq!(cooperative.get_balances_minor([Bank, PrepaidCredit, MakeGoods]), [4_400, -4_400, 0]);
 }
 
@@ -180,7 +200,7 @@ fn repeated_payments_and_make_goods_wait_for_their_grants() {
     cooperative.advance_time(DAY_S);
     assert_eq!(cooperative.call(RunDuties).delivery.payment_count, 1);
     (0..2).for_each(|_| _ = cooperative.spread_updates());
-    assert_eq!(cooperative.call(Resume::default()).released_payment_count, 0);
+    assert_eq!(finish_restore(&cooperative), 0);
     assert_eq!(cooperative.get_balances_minor([Bank, MakeGoods, PrepaidCredit]), [1_200, 400, -1_600]);
 }
 
@@ -210,6 +230,7 @@ fn late_payment_cancels_the_write_off_of_its_grant() {
     assert_eq!(cooperative.call(Resume { writes_off_unmatched: true }).written_off_count, 2);
     cooperative.import_payments("A,M0,40.00\nB,M0,8.00\nC,M1,8.00");
     assert!(cooperative.try_top_up(0, &[(ChargerId(0), 10_000)], "DESK").unwrap().is_repeated);
+    assert_eq!(release_all_payments(&cooperative), 2);
     assert_eq!(cooperative.call(DeliverPayments).amount_wh, 40_000);
     assert!(cooperative.call(ListMakeGoods).is_empty());
     assert_eq!(cooperative.get_balances_minor([Bank, Cash, MakeGoods, PrepaidCredit]), [5_600, 400, 0, -6_000]);
@@ -224,9 +245,9 @@ fn treasurer_matches_a_grant_whose_payment_has_another_reference() {
     cooperative.import_payments("RENAMED,M0,40.00\nOTHER,M1,40.00");
     collect_by_phone(&mut cooperative, 0);
     let record = cooperative.call(ListUnmatchedGrants)[0].record;
-    cooperative.assert_refusal(MatchGrant { record, reference: "OTHER".into() }, "has no payment");
-    cooperative.call(MatchGrant { record, reference: "RENAMED".into() });
-    assert_eq!(cooperative.call(Resume::default()).released_payment_count, 1);
+    cooperative.assert_refusal(MatchGrant { record, reference: "OTHER".into(), repaid_minor: None }, "has no payment");
+    cooperative.call(MatchGrant { record, reference: "RENAMED".into(), repaid_minor: None });
+    assert_eq!(finish_restore(&cooperative), 1);
     assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 0);
 }
 

@@ -7,13 +7,15 @@ use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::imports::ImportPayments;
 use cowbridge_office_service::money::{ChargeBack, RefundPayment, VoidPayment};
 use cowbridge_office_service::reports::{ListMakeGoods, ListUnmatchedGrants};
-use cowbridge_office_service::restore::{ListHeldPayments, MatchGrant, ReleasePayments, Resume};
+use cowbridge_office_service::restore::{
+    ConfirmDecisions, ListHeldPayments, ListOwedGrants, MatchGrant, ReleaseAllPayments, ReleasePayments, Resume,
+};
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::*;
-use cowbridge_treasury::DAY_S;
+use cowbridge_treasury::{DAY_S, DecisionKind};
 
-use crate::cooperative::{Cooperative, build_file};
-use crate::lost_decisions::collect_by_phone;
+use crate::cooperative::{Cooperative, build_file, build_price};
+use crate::lost_decisions::{collect_by_phone, finish_restore, release_all_payments};
 use crate::recovery::lose_first_of_two_grants;
 
 /// Backs up, and delivers M0's payment A of 4.00. Its grant reaches the chargers, and not M0's phone.
@@ -43,8 +45,9 @@ fn return_grants(cooperative: &mut Cooperative) {
     (0..2).for_each(|_| _ = cooperative.spread_updates());
 }
 
+/// The lost office may have enrolled another phone of that member.
 #[test]
-fn first_phone_collects_an_undated_payment_during_the_hold() {
+fn first_phone_collects_only_released_payments_during_the_hold() {
     let mut cooperative = deliver_after_backup();
     cooperative.import_payments("OLD,M1,1.00");
     cooperative.back_up_office();
@@ -52,6 +55,8 @@ fn first_phone_collects_an_undated_payment_during_the_hold() {
     cooperative.restore_on_new_machine();
     cooperative.import_payments("B,M0,4.00\nNEW,M1,8.00");
     cooperative.import_dated_payment("DATED,M1,2.00");
+    assert_eq!(cooperative.try_collect(1, ChargerId(1)).unwrap().held_payment_count, 3);
+    cooperative.call(ReleasePayments { references: vec!["NEW".into()] });
     let collection = cooperative.try_collect(1, ChargerId(1)).unwrap();
     assert_eq!((collection.amount_wh, collection.held_payment_count), (20_000, 2));
     cooperative.charge_car(1, 1, 20_000);
@@ -75,15 +80,19 @@ fn early_resume_credits_nothing_while_records_are_missing() {
     let mut cooperative = deliver_after_backup();
     cooperative.restore_office("office", &["backup"]);
     cooperative.import_payments("A,M0,4.00\nB,M0,8.00");
-    assert_eq!(cooperative.call(Resume::default()).released_payment_count, 0);
+    cooperative.call(Resume::default());
+    cooperative.call(ConfirmDecisions { kinds: DecisionKind::ALL.into() });
+    cooperative.assert_refusal(ReleaseAllPayments::default(), "1 records of the lost office have not come back");
     assert_eq!(collect_by_phone(&mut cooperative, 0).held_payment_count, 2);
     cooperative.visit_office(2);
+    cooperative.call(Resume::default());
+    assert_eq!(cooperative.call(ReleaseAllPayments::default()).payment_count, 1);
     assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 20_000);
     assert_eq!(cooperative.get_statement(0, None).balance.granted_wh, 30_000);
 }
 
 #[test]
-fn record_that_never_left_the_office_holds_payments_for_seven_days() {
+fn record_that_never_left_the_office_holds_payments_until_they_are_released() {
     let mut cooperative = Cooperative::new(1);
     cooperative.try_collect(0, ChargerId(0)).unwrap();
     cooperative.back_up_office();
@@ -92,22 +101,23 @@ fn record_that_never_left_the_office_holds_payments_for_seven_days() {
     cooperative.restore_office("office", &["backup"]);
     cooperative.import_payments("A,M0,4.00");
     cooperative.call(Resume::default());
-    cooperative.advance_time(6 * DAY_S);
+    cooperative.advance_time(400 * DAY_S);
     assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 0);
-    cooperative.advance_time(DAY_S);
+    release_all_payments(&cooperative);
     assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 10_000);
 }
 
 #[test]
-fn manual_delivery_after_an_early_resume_skips_the_released_payments() {
+fn resume_releases_no_payment() {
     let mut cooperative = Cooperative::new(1);
     cooperative.try_collect(0, ChargerId(0)).unwrap();
     cooperative.import_payments("A,M0,4.00");
     cooperative.back_up_office();
     cooperative.restore_office("office", &["backup"]);
-    assert_eq!(cooperative.call(Resume::default()).released_payment_count, 1);
-    let delivery = cooperative.call(DeliverPayments);
-    assert_eq!((delivery.payment_count, delivery.deferred_driver_count), (0, 1));
+    assert_eq!(cooperative.call(Resume::default()).held_payment_count, 1);
+    assert_eq!(cooperative.call(DeliverPayments).payment_count, 0);
+    assert_eq!(release_all_payments(&cooperative), 1);
+    assert_eq!(cooperative.call(DeliverPayments).payment_count, 1);
 }
 
 #[test]
@@ -180,8 +190,7 @@ fn bank_file_around_an_early_resume_credits_no_payment_that_was_delivered() {
         assert_eq!(cooperative.call(DeliverPayments).amount_wh, 0, "{case}");
         assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 0, "{case}");
         return_grants(&mut cooperative);
-        cooperative.call(Resume::default());
-        cooperative.advance_time(7 * DAY_S);
+        finish_restore(&cooperative);
         let amounts_wh = [0, 1].map(|member| collect_by_phone(&mut cooperative, member).amount_wh);
         assert_eq!(amounts_wh, [0, 20_000], "{case}");
         assert_eq!(cooperative.get_balances_minor([Bank, Chargebacks, PrepaidCredit]), [1_200, 0, -1_200], "{case}");
@@ -189,8 +198,8 @@ fn bank_file_around_an_early_resume_credits_no_payment_that_was_delivered() {
 }
 
 #[test]
-fn bank_file_after_resume_is_delivered_at_once_only_if_no_grant_can_be_missing() {
-    for (is_new_machine, expected_wh) in [(false, 10_000), (true, 0)] {
+fn payment_of_the_restore_date_waits_even_if_it_is_imported_after_the_release() {
+    for is_new_machine in [false, true] {
         let mut cooperative = Cooperative::new(1);
         cooperative.try_collect(0, ChargerId(0)).unwrap();
         cooperative.back_up_office();
@@ -199,9 +208,15 @@ fn bank_file_after_resume_is_delivered_at_once_only_if_no_grant_can_be_missing()
         } else {
             cooperative.restore_office("office", &["backup"]);
         }
-        cooperative.call(Resume::default());
-        cooperative.import_dated_payment("A,M0,4.00");
-        assert_eq!(cooperative.call(DeliverPayments).amount_wh, expected_wh, "is_new_machine={is_new_machine}");
+        finish_restore(&cooperative);
+        let row = cooperative.format_dated_payment("OLD,M0,4.00");
+        cooperative.advance_time(DAY_S);
+        cooperative.import_dated_payments(&row);
+        cooperative.import_dated_payment("NEW,M0,8.00");
+        cooperative.import_payments("UNDATED,M0,2.00");
+        assert_eq!(cooperative.call(DeliverPayments).amount_wh, 25_000, "is_new_machine={is_new_machine}");
+        assert_eq!(release_all_payments(&cooperative), 1);
+        assert_eq!(cooperative.call(DeliverPayments).amount_wh, 10_000, "is_new_machine={is_new_machine}");
     }
 }
 
@@ -247,7 +262,9 @@ fn member_owes_the_second_grant_of_one_payment() {
     return_grants(&mut cooperative);
     cooperative.call(Resume::default());
     assert_eq!(cooperative.get_balances_minor([Bank, MakeGoods, Chargebacks, PrepaidCredit]), [400, 0, 400, -800]);
-    cooperative.advance_time(7 * DAY_S);
+    let [owed] = &cooperative.call(ListOwedGrants)[..] else { panic!("one grant is owed") };
+    assert_eq!((&*owed.member, &*owed.reference, owed.value_minor), ("M0", "A", 400));
+    release_all_payments(&cooperative);
     cooperative.buy_credit(0, ChargerId(0), "B", "6.00");
     assert_eq!(cooperative.get_balances_minor([Bank, Chargebacks, PrepaidCredit]), [1_000, 0, -1_000]);
     cooperative.charge_car(0, 0, 25_000);
@@ -284,7 +301,7 @@ fn member_owes_a_grant_that_is_matched_to_a_collected_payment() {
         if is_written_off {
             cooperative.call(Resume { writes_off_unmatched: true });
         }
-        cooperative.call(MatchGrant { record, reference: "RENAMED".into() });
+        cooperative.call(MatchGrant { record, reference: "RENAMED".into(), repaid_minor: None });
         cooperative.call(Resume::default());
         assert_eq!(cooperative.get_balances_minor([MakeGoods, Chargebacks, PrepaidCredit]), [0, 400, -800]);
     }
@@ -294,7 +311,7 @@ fn member_owes_a_grant_that_is_matched_to_a_collected_payment() {
 fn late_grant_of_a_payment_that_another_member_has_collected_waits_for_the_treasurer() {
     let mut cooperative = deliver_after_backup();
     cooperative.restore_office("office", &["backup"]);
-    cooperative.call(Resume::default());
+    finish_restore(&cooperative);
     cooperative.buy_credit(1, ChargerId(0), "A", "4.00");
     return_grants(&mut cooperative);
     cooperative.assert_refusal(Resume::default(), "1 grants have no payment");
@@ -311,6 +328,7 @@ fn write_off_renamed_payment(is_imported_first: bool) -> Cooperative {
     }
     cooperative.call(Resume { writes_off_unmatched: true });
     cooperative.import_payments(rows);
+    assert_eq!(release_all_payments(&cooperative), 1);
     let collection = collect_by_phone(&mut cooperative, 0);
     assert_eq!((collection.amount_wh, collection.held_payment_count), (20_000, 1));
     cooperative
@@ -321,7 +339,7 @@ fn treasurer_matches_a_payment_to_a_written_off_grant() {
     for is_imported_first in [false, true] {
         let cooperative = write_off_renamed_payment(is_imported_first);
         let record = cooperative.call(ListHeldPayments)[0].record.unwrap();
-        cooperative.call(MatchGrant { record, reference: "RENAMED".into() });
+        cooperative.call(MatchGrant { record, reference: "RENAMED".into(), repaid_minor: None });
         assert!(cooperative.call(ListMakeGoods).is_empty());
         assert_eq!(cooperative.get_balances_minor([Bank, MakeGoods, PrepaidCredit]), [1_200, 0, -1_200]);
     }
@@ -333,7 +351,6 @@ fn treasurer_releases_a_payment_that_only_resembles_a_written_off_grant() {
     cooperative.assert_refusal(ReleasePayments { references: vec!["OTHER".into()] }, "reference=\"OTHER\"");
     cooperative.call(ReleasePayments { references: vec!["RENAMED".into()] });
     assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 10_000);
-    cooperative.advance_time(36 * DAY_S);
     cooperative.buy_credit(0, ChargerId(0), "LATER", "4.00");
 }
 
@@ -347,7 +364,7 @@ fn payment_of_written_off_credit_without_a_record_is_not_credited_again() {
         cooperative.import_payments("A,M0,4.00");
         assert_eq!(cooperative.call(DeliverPayments).amount_wh, 0);
         let record = cooperative.call(ListHeldPayments)[0].record.unwrap();
-        cooperative.call(MatchGrant { record, reference: "A".into() });
+        cooperative.call(MatchGrant { record, reference: "A".into(), repaid_minor: None });
         cooperative.charge_car(0, 0, 2_500);
         if is_record_back {
             cooperative.phones[1] = phone_with_both_records;
@@ -404,11 +421,57 @@ fn returned_grant_takes_no_other_members_payment_after_an_early_resume() {
         cooperative.advance_time(8 * DAY_S);
         assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 0, "other_amount={other_amount}");
         let payment = cooperative.call(ListHeldPayments).pop().unwrap();
-        cooperative.call(MatchGrant { record: payment.record.unwrap(), reference: payment.reference });
+        cooperative.call(MatchGrant {
+            record: payment.record.unwrap(),
+            reference: payment.reference,
+            repaid_minor: None,
+        });
+        finish_restore(&cooperative);
         let granted_wh = [0, 1].map(|member| {
             collect_by_phone(&mut cooperative, member);
             cooperative.get_statement(member, None).balance.granted_wh
         });
         assert_eq!(granted_wh, [20_000, i64::from(other_amount) * 2_500]);
     }
+}
+
+#[test]
+fn grant_that_returns_after_eight_days_is_not_signed_twice() {
+    let [control, granted_wh] = [6, 8].map(|delay_days| {
+        let mut cooperative = deliver_after_backup();
+        cooperative.restore_office("office", &["backup"]);
+        cooperative.import_payments("A,M0,4.00");
+        cooperative.call(Resume::default());
+        cooperative.advance_time(delay_days * DAY_S);
+        collect_by_phone(&mut cooperative, 0);
+        cooperative.spread_updates();
+        cooperative.get_statement(0, None).balance.granted_wh
+    });
+    assert_eq!(control, 10_000, "control");
+    assert_eq!(granted_wh, 10_000, "the payment is not credited again");
+}
+
+#[test]
+fn session_that_is_booked_before_its_payment_is_matched_costs_the_purchase_price() {
+    let [control, cost_minor] = [true, false].map(|is_imported_first| {
+        let mut cooperative = Cooperative::new(1);
+        cooperative.try_collect(0, ChargerId(0)).unwrap();
+        cooperative.back_up_office();
+        cooperative.advance_time(DAY_S);
+        let row = cooperative.format_dated_payment("A,M0,4.00");
+        cooperative.import_dated_payments(&row);
+        collect_by_phone(&mut cooperative, 0);
+        cooperative.charge_car(0, 0, 10_000);
+        cooperative.spread_updates();
+        cooperative.advance_time(2 * DAY_S);
+        cooperative.restore_office("office", &["backup"]);
+        cooperative.call(build_price(60, 30));
+        is_imported_first.then(|| cooperative.import_dated_payments(&row));
+        cooperative.spread_updates();
+        cooperative.import_dated_payments(&row);
+        cooperative.call(Resume::default());
+        cooperative.get_statement(0, None).sessions[0].cost_minor
+    });
+    assert_eq!(control, 400, "control");
+    assert_eq!(cost_minor, 400, "the session costs the purchase price");
 }

@@ -1,15 +1,20 @@
 //! Random payments, chargebacks and moves after the last backup, which the treasurer repeats after a restore.
 
+use std::collections::HashMap;
+
 use cowbridge_office_service::bank_decisions::{AssignTransaction, UndoDecision};
 use cowbridge_office_service::money::ChargeBack;
-use cowbridge_office_service::restore::Resume;
+use cowbridge_office_service::reports::{GetStatement, ListUnmatchedGrants};
+use cowbridge_office_service::restore::{MatchGrant, MatchSuggestedGrants, Resume};
+use cowbridge_protocol::RecordNumber;
 use cowbridge_treasury::Account::*;
+use cowbridge_treasury::Grant;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::cooperative::Cooperative;
-use crate::lost_decisions::collect_by_phone;
+use crate::lost_decisions::{collect_by_phone, release_all_payments};
 use crate::reused_references::{create_cooperative, import_rows};
 
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +61,21 @@ fn sum_positions(cooperative: &mut Cooperative) -> ([i64; 2], [i64; 5]) {
     (granted_wh, [bank, debt + credit + refunds, uncollected, losses, gifts])
 }
 
+/// Returns the member and the bank transaction of each grant.
+fn list_transactions_by_record(cooperative: &Cooperative) -> HashMap<RecordNumber, (String, String)> {
+    let database = rusqlite::Connection::open(cooperative.get_directory().get_database_path()).unwrap();
+    let mut statement = database.prepare("SELECT record, member_id, reference FROM payments WHERE record > 0").unwrap();
+    let rows = statement.query_map([], |row| <(i64, String, String)>::try_from(row)).unwrap().map(Result::unwrap);
+    rows.map(|(record, member, reference)| (record as RecordNumber, (member, strip_number(&reference).into())))
+        .collect()
+}
+
+/// A transaction that is assigned again after its collection has the references `ID~2`, `ID~3` and so on. The restored
+/// office may know of fewer such collections than the lost one, so the treasurer matches their grants.
+fn strip_number(reference: &str) -> &str {
+    reference.split_once('~').map_or(reference, |(id, _)| id)
+}
+
 fn run_history(seed: u64) {
     let (mut cooperative, mut random) = (create_cooperative(), ChaCha8Rng::seed_from_u64(seed));
     let (mut decisions, mut credited_days, backup_step) = (Vec::new(), Vec::new(), random.random_range(0..4));
@@ -78,6 +98,7 @@ fn run_history(seed: u64) {
         (0..2).filter(|_| random.random_bool(0.6)).for_each(|member| _ = collect_by_phone(&mut cooperative, member));
     }
     let expected = sum_positions(&mut cooperative);
+    let transactions = list_transactions_by_record(&cooperative);
     cooperative.spread_updates();
     cooperative.restore_office("office", &["backup"]);
     let return_index = random.random_range(0..=decisions.len());
@@ -87,7 +108,17 @@ fn run_history(seed: u64) {
     }
     cooperative.spread_updates();
     let case = format!("seed={seed}, return_index={return_index}, decisions={decisions:?}");
+    cooperative.call(MatchSuggestedGrants);
+    for Grant { record, .. } in cooperative.call(ListUnmatchedGrants) {
+        let (member, id) = &transactions[&record];
+        let payments = cooperative.call(GetStatement { member: member.clone(), period: None }).payments;
+        let reference = payments.into_iter().map(|row| row.reference).rfind(|reference| strip_number(reference) == id);
+        cooperative
+            .try_call(MatchGrant { record, reference: reference.expect(&case), repaid_minor: None })
+            .expect(&case);
+    }
     cooperative.try_call(Resume::default()).expect(&case);
+    release_all_payments(&cooperative);
     assert_eq!(sum_positions(&mut cooperative), expected, "{case}");
 }
 

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use rayon::prelude::*;
 
 use crate::cooperative::{Cooperative, build_price};
-use crate::lost_decisions::collect_by_phone;
+use crate::lost_decisions::{collect_by_phone, finish_restore};
 
 const ACCOUNTS: [Account; 7] = [Bank, Chargebacks, PrepaidCredit, UncollectedCredit, RefundsOwed, Losses, MakeGoods];
 
@@ -61,7 +61,7 @@ fn check_all_orders(first_row: &str, is_dated: bool, expected_minor: i64) {
                 Step::ReturnGrants => _ = cooperative.spread_updates(),
             }
         }
-        cooperative.call(Resume::default());
+        finish_restore(&cooperative);
         assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 0, "{steps:?}");
         let expected = [expected_minor, 0, -expected_minor, 0, 0, 0, 0];
         assert_eq!(cooperative.get_balances_minor(ACCOUNTS), expected, "{steps:?}");
@@ -79,16 +79,16 @@ fn payment_without_a_grant_repays_its_chargeback_once() {
 }
 
 #[test]
-fn chargeback_that_a_new_payment_has_repaid_again_is_refunded() {
+fn new_payment_does_not_repay_a_chargeback_that_a_returned_grant_has_repaid() {
     let mut cooperative = lose_chargeback(&["B,M0,60.00"], Cooperative::import_dated_payment);
     ["A,M0,40.00", "B,M0,60.00"].into_iter().for_each(|row| cooperative.import_dated_payment(row));
     cooperative.spread_updates();
     charge_back(&cooperative);
     cooperative.advance_time(2 * DAY_S);
     cooperative.import_dated_payment("NEW,M0,50.00");
-    assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 25_000);
+    assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 125_000);
     cooperative.call(Resume::default());
-    assert_eq!(cooperative.get_balances_minor(ACCOUNTS), [11_000, 0, -7_000, 0, -4_000, 0, 0]);
+    assert_eq!(cooperative.get_balances_minor(ACCOUNTS), [11_000, 0, -11_000, 0, 0, 0, 0]);
 }
 
 #[test]
@@ -157,21 +157,17 @@ fn price_difference_repays_no_chargeback_long_after_the_restore() {
     assert_eq!(charge_back_after_backdated_price(8), 4_000);
 }
 
-/// The office cannot tell that chargeback from a lost one that the smaller grant has repaid.
 #[test]
-#[should_panic(expected = "the member owes the whole chargeback")]
 fn price_difference_repays_no_chargeback_soon_after_the_restore() {
     assert_eq!(charge_back_after_backdated_price(1), 4_000, "the member owes the whole chargeback");
 }
 
-/// An open bug: see `journal/late-chargeback-repaid-twice.md`. B has repaid the chargeback in the lost office.
+/// B has repaid the chargeback in the lost office.
 #[test]
-#[should_panic(expected = "the member repays the chargeback once")]
 fn lost_chargeback_that_is_repeated_long_after_the_restore_is_repaid_once() {
     let [control_minor, debt_minor] = [6, 8].map(|delay_days| {
         let mut cooperative = lose_chargeback(&["B,M0,60.00"], Cooperative::import_dated_payment);
         ["A,M0,40.00", "B,M0,60.00"].into_iter().for_each(|row| cooperative.import_dated_payment(row));
-        // `Resume` is refused while the office holds the smaller grant and lacks the chargeback.
         cooperative.call(Resume::default());
         cooperative.spread_updates();
         cooperative.advance_time(delay_days * DAY_S);

@@ -22,6 +22,7 @@ mod lost_assignments;
 mod lost_decisions;
 mod lost_grants;
 mod lost_histories;
+mod lost_payments;
 mod lost_repayments;
 mod mirrors;
 mod new_logs;

@@ -7,7 +7,7 @@ use cowbridge_office_service::backup::{BackUp, SetMirror};
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::fleet::ListFleet;
 use cowbridge_office_service::money::{ClosePeriod, RefundPayment, VoidPayment};
-use cowbridge_office_service::restore::{Restore, Resume, restore_office};
+use cowbridge_office_service::restore::{MatchSuggestedGrants, ReleasePayments, Restore, Resume, restore_office};
 use cowbridge_office_service::retirement::{CancelRetirement, ScheduleRetirement};
 use cowbridge_office_service::{OfficeService, RetirementCause};
 use cowbridge_phone::Phone;
@@ -16,6 +16,7 @@ use cowbridge_treasury::Account::*;
 use cowbridge_treasury::{Caveat, DAY_S};
 
 use crate::cooperative::{CHARGER_COUNT, Cooperative, build_price, copy_directory};
+use crate::lost_decisions::finish_restore;
 
 const MEMBER_COUNT: usize = 50;
 const TOP_UP_COUNT: usize = 1_000;
@@ -123,7 +124,9 @@ fn credit_whose_record_stays_lost_is_made_good_until_it_returns() {
 fn payment_whose_record_stays_lost_is_not_credited_again() {
     let (mut cooperative, phone_with_both_records) = lose_first_of_two_grants();
     cooperative.import_payments("A,M0,4.00\nB,M0,4.00");
-    assert_eq!(cooperative.call(Resume::default()).released_payment_count, 0);
+    cooperative.assert_refusal(Resume::default(), "1 grants have no payment");
+    assert_eq!(cooperative.call(MatchSuggestedGrants).payment_count, 1);
+    assert_eq!(finish_restore(&cooperative), 0);
     assert_eq!(cooperative.get_balances_minor([MakeGoods, UncollectedCredit, PrepaidCredit]), [0, 0, -200]);
     cooperative.phones[1] = phone_with_both_records;
     cooperative.spread_updates();
@@ -138,7 +141,10 @@ fn stale_copy_serves_members_and_books_what_it_lacked() {
     cooperative.call(build_price(50, 30));
     cooperative.buy_credit(0, ChargerId(0), "A", "20.00");
     let original = cooperative.service.replace(cooperative.open_service("copy"));
-    cooperative.buy_credit(1, ChargerId(0), "B", "20.00");
+    cooperative.import_payments("B,M1,20.00");
+    assert_eq!(cooperative.try_collect(1, ChargerId(0)).unwrap().held_payment_count, 1);
+    cooperative.call(ReleasePayments { references: vec!["B".into()] });
+    assert_eq!(cooperative.try_collect(1, ChargerId(0)).unwrap().payment_count, 1);
     (0..2).for_each(|member| cooperative.charge_car(member, 0, 30_000));
     cooperative.spread_updates();
     let books = cooperative.reconcile_books();
@@ -169,7 +175,7 @@ fn restore_never_credits_a_voided_payment() {
     cooperative.restore_office("office/treasury", &["backup"]);
     let collection = cooperative.try_collect(0, ChargerId(0)).unwrap();
     assert_eq!((collection.amount_wh, collection.held_payment_count), (0, 1));
-    assert_eq!(cooperative.call(Resume::default()).released_minor, 50_000);
+    assert_eq!(cooperative.call(Resume::default()).held_payment_count, 1);
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! Restores that are repeated, done out of order, or not done at all because nobody knows of the rollback.
 
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::sync::atomic::Ordering;
 
 use cowbridge_office_service::delivery::DeliverPayments;
@@ -9,14 +12,14 @@ use cowbridge_office_service::money::{ClosePeriod, VoidPayment};
 use cowbridge_office_service::prices::SetPrice;
 use cowbridge_office_service::reports::ListUnmatchedGrants;
 use cowbridge_office_service::restore::{
-    ConfirmPayouts, GetPayoutHold, ListHeldPayments, MatchGrant, Restore, Resume, restore_office,
+    ConfirmPayouts, GetPayoutHold, ListHeldPayments, MatchGrant, ReleasePayments, Restore, Resume, restore_office,
 };
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::*;
 use cowbridge_treasury::{DAY_S, Prices, Treasury};
 
 use crate::cooperative::{Cooperative, build_price, copy_directory};
-use crate::lost_decisions::collect_by_phone;
+use crate::lost_decisions::{collect_by_phone, finish_restore};
 
 /// Returns a cooperative with two enrolled phones and a backup.
 fn create_cooperative() -> Cooperative {
@@ -31,7 +34,7 @@ fn restore_without_mirror(cooperative: &mut Cooperative) {
     cooperative.start_mirror();
     (0..20).for_each(|index| _ = cooperative.import_payments(&format!("P{index},M0,1.00")));
     cooperative.restore_office("office", &["backup"]);
-    cooperative.call(Resume::default());
+    finish_restore(cooperative);
     cooperative.call(ConfirmPayouts);
 }
 
@@ -85,7 +88,7 @@ fn every_rollback_holds_a_voided_payment() {
         cooperative.call(VoidPayment { reference: copy.into() });
         collect_by_phone(&mut cooperative, 1);
         cooperative.import_payments(&format!("AFTER-{copy},M1,4.00"));
-        cooperative.call(Resume::default());
+        finish_restore(&cooperative);
     }
     assert_eq!(cooperative.get_balances_minor([Bank, PrepaidCredit]), [1_600, -1_600]);
 }
@@ -98,7 +101,7 @@ fn desk_top_up_does_not_credit_a_held_payment() {
     cooperative.call(VoidPayment { reference: "A".into() });
     cooperative.restore_office("office", &["backup"]);
     let error = cooperative.try_top_up(0, &[(ChargerId(0), 10_000)], "A").unwrap_err();
-    assert!(error.message.contains("office resume"), "{}", error.message);
+    assert!(error.message.contains("office release-payments"), "{}", error.message);
 }
 
 #[test]
@@ -113,7 +116,7 @@ fn held_payment_gets_the_price_that_is_entered_after_its_import() {
     cooperative.restore_office("office", &["backup"]);
     cooperative.import_dated_payment("A,M0,20.00");
     cooperative.call(SetPrice { effective_time, ..build_price(50, 30) });
-    cooperative.call(Resume::default());
+    finish_restore(&cooperative);
     assert_eq!([0, 1].map(|member| collect_by_phone(&mut cooperative, member).amount_wh), [40_000, 50_000]);
     assert_eq!(cooperative.get_balances_minor([Bank, PrepaidCredit]), [4_000, -4_000]);
 }
@@ -129,7 +132,7 @@ fn early_resume_does_not_deliver_a_collected_payment_again() {
     cooperative.call(Resume::default());
     assert_eq!(cooperative.call(RunDuties).delivery.payment_count, 0);
     collect_by_phone(&mut cooperative, 0);
-    cooperative.advance_time(7 * DAY_S);
+    assert_eq!(finish_restore(&cooperative), 1);
     assert_eq!(cooperative.spread_updates().delivery.payment_count, 1);
     cooperative.call(Resume::default());
     assert_eq!(cooperative.get_balances_minor([Bank, MakeGoods, PrepaidCredit]), [800, 0, -800]);
@@ -159,22 +162,22 @@ fn desk_top_up_does_not_credit_a_payment_that_was_matched_by_hand() {
     cooperative.import_payments("RENAMED,M0,4.00");
     collect_by_phone(&mut cooperative, 0);
     let record = cooperative.call(ListUnmatchedGrants)[0].record;
-    cooperative.call(MatchGrant { record, reference: "RENAMED".into() });
+    cooperative.call(MatchGrant { record, reference: "RENAMED".into(), repaid_minor: None });
     cooperative.call(Resume::default());
     cooperative.try_top_up(0, &[(ChargerId(0), 10_000)], "RENAMED").unwrap_err();
     assert_eq!(cooperative.get_balances_minor([Bank, PrepaidCredit]), [400, -400]);
 }
 
 #[test]
-fn grant_that_returns_after_resume_holds_a_payment_with_another_reference() {
+fn grant_that_returns_after_the_release_holds_a_payment_with_another_reference() {
     let mut cooperative = create_cooperative();
     cooperative.buy_credit(0, ChargerId(0), "A", "4.00");
     cooperative.restore_office("office", &["backup"]);
     cooperative.import_payments("RENAMED,M0,4.00\nOTHER,M1,4.00");
-    cooperative.call(Resume::default());
+    finish_restore(&cooperative);
     assert_eq!([0, 1].map(|member| collect_by_phone(&mut cooperative, member).amount_wh), [0, 10_000]);
     let record = cooperative.call(ListUnmatchedGrants)[0].record;
-    cooperative.call(MatchGrant { record, reference: "RENAMED".into() });
+    cooperative.call(MatchGrant { record, reference: "RENAMED".into(), repaid_minor: None });
     cooperative.call(Resume::default());
     assert_eq!(cooperative.get_balances_minor([Bank, MakeGoods, PrepaidCredit]), [800, 0, -800]);
 }
@@ -219,46 +222,12 @@ fn second_restore_on_one_machine_awaits_the_grants_of_the_first() {
     cooperative.visit_office(0);
     cooperative.back_up_office();
     cooperative.restore_office("office", &["backup"]);
-    assert_eq!(cooperative.call(Resume::default()).held_payment_count, 0);
-    cooperative.advance_time(8 * DAY_S);
+    assert_eq!(finish_restore(&cooperative), 1);
     assert_eq!(cooperative.call(DeliverPayments).payment_count, 1);
     cooperative.spread_updates();
     cooperative.restore_office("office", &["backup"]);
     assert_eq!(cooperative.call(Resume::default()).held_payment_count, 1, "the second restore");
     assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 0);
-}
-
-/// The office may have run on another machine since, of which this machine's lease shows nothing.
-#[test]
-fn restore_on_a_former_machine_awaits_the_grants_of_the_other_machine() {
-    for (downtime_s, expected_count) in [(600, 0), (10 * DAY_S, 1)] {
-        let mut cooperative = create_cooperative();
-        let (passphrase, sources) = (Some(cooperative.call(GetPassphrase)), vec![cooperative.get_path("backup")]);
-        cooperative.service = None;
-        std::fs::remove_dir_all(cooperative.get_path("office")).unwrap();
-        cooperative.advance_time(downtime_s);
-        restore_office(&cooperative.get_directory(), &Restore { sources, passphrase, ..Restore::default() }).unwrap();
-        cooperative.restart_office();
-        cooperative.import_payments("A,M0,4.00");
-        assert_eq!(cooperative.call(Resume::default()).held_payment_count, expected_count, "downtime_s={downtime_s}");
-    }
-}
-
-#[test]
-fn command_in_an_abandoned_directory_does_not_end_the_downtime() {
-    for (has_contact, expected_count) in [(true, 0), (false, 1)] {
-        let mut cooperative = create_cooperative();
-        cooperative.service = None;
-        cooperative.advance_time(10 * DAY_S);
-        cooperative.restart_office();
-        if has_contact {
-            cooperative.visit_office(0);
-        }
-        cooperative.call(cowbridge_office_service::duties::RunDuties);
-        cooperative.restore_office("office", &["backup"]);
-        cooperative.import_payments("A,M0,4.00");
-        assert_eq!(cooperative.call(Resume::default()).held_payment_count, expected_count, "has_contact={has_contact}");
-    }
 }
 
 #[test]
@@ -276,4 +245,37 @@ fn lost_price_ends_at_a_later_one_that_the_backup_has_scheduled() {
     let tariffs = [lost_time, scheduled_time].map(|time| Prices::new(&treasury).get_tariff_at(time.unwrap()).unwrap());
     let rates = tariffs.map(|tariff| (tariff.price_minor_per_kwh, tariff.vat_basis_points));
     assert_eq!(rates, [(50, Some(900)), (60, Some(900))]);
+}
+
+/// The first machine's lease shows no missing record, and cannot know of the second machine.
+#[test]
+fn restore_on_a_former_machine_within_an_hour_credits_no_payment_twice() {
+    let [control, granted_wh] = [7_200, 600].map(|absence_s| {
+        let mut cooperative = Cooperative::new(1);
+        cooperative.try_collect(0, ChargerId(0)).unwrap();
+        cooperative.import_payments("A,M0,4.00");
+        cooperative.back_up_office();
+        let (passphrase, sources) = (Some(cooperative.call(GetPassphrase)), vec![cooperative.get_path("backup")]);
+        let lease_path = cooperative.get_founding_lease_path();
+        let lease_bytes = fs::read(&lease_path).unwrap();
+        cooperative.restore_on_new_machine();
+        cooperative.call(Resume::default());
+        cooperative.call(ReleasePayments { references: vec!["A".into()] });
+        assert_eq!(cooperative.call(DeliverPayments).payment_count, 1);
+        cooperative.spread_updates();
+        cooperative.advance_time(absence_s);
+
+        cooperative.service = None;
+        fs::remove_dir_all(cooperative.get_path("office")).unwrap();
+        let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(lease_path).unwrap();
+        file.write_all(&lease_bytes).unwrap();
+        restore_office(&cooperative.get_directory(), &Restore { sources, passphrase, ..Restore::default() }).unwrap();
+        cooperative.restart_office();
+        cooperative.call(Resume::default());
+        collect_by_phone(&mut cooperative, 0);
+        cooperative.spread_updates();
+        cooperative.get_statement(0, None).balance.granted_wh
+    });
+    assert_eq!(control, 10_000, "control");
+    assert_eq!(granted_wh, 10_000, "the payment is not credited again");
 }

@@ -3,12 +3,12 @@
 use cowbridge_bank::{CsvMapping, format_creditor_reference};
 use cowbridge_office_service::bank::{ImportBankFile, SaveBankMapping};
 use cowbridge_office_service::reports::ListUnmatchedGrants;
-use cowbridge_office_service::restore::{MatchGrant, Resume};
+use cowbridge_office_service::restore::MatchGrant;
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::{Bank, PrepaidCredit, UncollectedCredit};
 
 use crate::cooperative::{Cooperative, build_file};
-use crate::lost_decisions::collect_by_phone;
+use crate::lost_decisions::{collect_by_phone, finish_restore};
 
 /// Both members have a phone.
 pub fn create_cooperative() -> Cooperative {
@@ -62,9 +62,13 @@ fn payments_with_one_reference_are_each_credited_once_if_a_restore_swaps_their_o
         (0..2).for_each(|_| _ = cooperative.spread_updates());
         import_swapped(&cooperative);
         for grant in cooperative.call(ListUnmatchedGrants) {
-            cooperative.call(MatchGrant { record: grant.record, reference: "2026-12-01/C/1#2".into() });
+            cooperative.call(MatchGrant {
+                record: grant.record,
+                reference: "2026-12-01/C/1#2".into(),
+                repaid_minor: None,
+            });
         }
-        cooperative.call(Resume::default());
+        finish_restore(&cooperative);
         let case = format!("other_member={other_member}, is_imported_first={is_imported_first}");
         let amounts_wh = [other_member; 2].map(|member| collect_by_phone(&mut cooperative, member).amount_wh);
         assert_eq!(amounts_wh, [10_000, 0], "{case}");

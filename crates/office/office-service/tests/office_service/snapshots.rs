@@ -8,7 +8,7 @@ use cowbridge_office_service::accounts::Collect;
 use cowbridge_office_service::backup::SetMirror;
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::money::VoidPayment;
-use cowbridge_office_service::restore::Resume;
+use cowbridge_office_service::restore::{ListHeldPayments, ReleasePayments, Resume};
 use cowbridge_protocol::{ChargerId, Epoch, RecordNumber};
 use cowbridge_treasury::Account::Bank;
 use cowbridge_treasury::DAY_S;
@@ -46,10 +46,19 @@ impl Snapshot {
     }
 }
 
-/// Returns the record number of the member's grant.
+/// Returns the record number of the member's grant. If the office has noticed a rollback, the treasurer releases it.
 pub fn collect_grant(cooperative: &Cooperative, member: usize) -> RecordNumber {
-    let request = cooperative.build_request(member, &[(ChargerId(0), 1)]);
-    let answer = cooperative.call(Collect { request, member: Some(format!("M{member}")) });
+    let member_id = format!("M{member}");
+    let collect_payments = || {
+        let request = cooperative.build_request(member, &[(ChargerId(0), 1)]);
+        cooperative.call(Collect { request, member: Some(member_id.clone()) })
+    };
+    let mut answer = collect_payments();
+    if answer.summary.held_payment_count > 0 {
+        let held = cooperative.call(ListHeldPayments).into_iter().filter(|row| row.member == member_id);
+        cooperative.call(ReleasePayments { references: held.map(|row| row.reference).collect() });
+        answer = collect_payments();
+    }
     answer.update.grants.last().unwrap().record.value.number
 }
 

@@ -1,7 +1,7 @@
 //! Everything that entitles a member to credit: bank payments, payments at the desk, and make-goods.
 
 use cowbridge_office::normalize_identifier;
-use cowbridge_protocol::{DriverId, MAX_AMOUNT_WH, RecordNumber};
+use cowbridge_protocol::{DriverId, GrantValue, MAX_AMOUNT_WH, RecordNumber};
 use jiff::Timestamp;
 use jiff::tz::{Offset, TimeZone};
 use serde::{Deserialize, Serialize};
@@ -9,8 +9,8 @@ use strum::IntoStaticStr;
 
 use crate::reports::cdr::format_time;
 use crate::{
-    Account, Compensations, DAY_S, Grant, Grants, Journal, MakeGoodOutcome, MemberRow, Members, Positions, Prices,
-    Result, Treasury, TreasuryError,
+    Account, Compensations, DAY_S, Journal, MakeGoodOutcome, MemberRow, Members, Positions, Prices, Result, Treasury,
+    TreasuryError,
 };
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, IntoStaticStr, PartialEq)]
@@ -82,16 +82,16 @@ impl Payment {
         if self.kind == PaymentKind::Bank { self.amount_minor - self.value_minor } else { 0 }
     }
 
+    /// Returns what its grant states.
+    pub fn get_grant_value(&self) -> GrantValue {
+        GrantValue { value_minor: self.value_minor, repaid_minor: self.compute_repaid_minor() }
+    }
+
     pub fn require_money(self) -> Result<Self> {
         match self.kind {
             PaymentKind::Bank | PaymentKind::Desk => Ok(self),
             PaymentKind::MakeGood | PaymentKind::Opening => Err(TreasuryError::UnknownPayment(self.reference)),
         }
-    }
-
-    /// Returns the Unix time to show, which for a dated payment is on its date in the cooperative's time zone.
-    pub(crate) fn get_instant(&self) -> i64 {
-        if self.is_dated { localize_date(self.time) } else { self.time }
     }
 
     /// Returns the cooperative's day of the booking or else of the recording, counted from 1970.
@@ -110,7 +110,7 @@ impl Payment {
     }
 }
 
-/// [`Payment::get_instant`] for a row of `payments`.
+/// The Unix time to show for a row of `payments`, which for a dated one is on its date in the cooperative's time zone.
 pub(crate) const INSTANT_SQL: &str = "iif(is_dated, unixepoch(time, 'unixepoch', 'utc'), time)";
 
 /// A bank may book a payment on the next working day after it was recorded without a date.
@@ -144,6 +144,16 @@ pub(crate) fn convert_to_local_day(time: i64) -> i64 {
     (time + i64::from(offset.seconds())).div_euclid(DAY_S)
 }
 
+/// Formats a day that is counted from 1970 as an ISO date.
+pub fn format_day(day: i64) -> String {
+    format_time(day * DAY_S)[..10].into()
+}
+
+/// Returns what `value_minor` buys, rounded down. Any money buys at least 1 Wh.
+pub(crate) fn compute_energy_wh(value_minor: i64, price_minor_per_kwh: i64) -> i64 {
+    (value_minor * 1_000 / price_minor_per_kwh).clamp(value_minor.signum(), MAX_AMOUNT_WH.into())
+}
+
 /// Returns what identifies a payment, and what its grant holds a hash of. Banks print references in groups.
 pub fn compute_match_key(reference: &str) -> String {
     normalize_identifier(&String::from_iter(reference.split_whitespace()))
@@ -167,6 +177,10 @@ impl<'a> Payments<'a> {
             .query_rows("SELECT * FROM payments WHERE match_key IN (?, ?) ORDER BY void_kind IS NULL, id", keys)
     }
 
+    pub(crate) fn get_payment(self, id: i64) -> Result<Payment> {
+        self.treasury.query_row("SELECT * FROM payments WHERE id = ?", [id])
+    }
+
     /// Fails for a driver without a member.
     pub fn get_member_id(self, key: &str) -> Result<String> {
         Members::new(self.treasury).get_member(key)?.member_id.ok_or_else(|| TreasuryError::UnknownMember(key.into()))
@@ -180,8 +194,8 @@ impl<'a> Payments<'a> {
     /// Like [`Self::get_open_member`], but a closed account takes the payment of a grant that a restore has left unpaid.
     fn get_paying_member(self, key: &str) -> Result<MemberRow> {
         let member = Members::new(self.treasury).get_member(key)?;
-        let is_own_grant = |grant: &Grant| Some(grant.driver) == member.driver;
-        if member.is_closed && !Grants::new(self.treasury).list_unmatched_grants()?.iter().any(is_own_grant) {
+        let sql = "SELECT EXISTS (SELECT 1 FROM unpaid_grants WHERE driver = ? AND NOT is_written_off)";
+        if member.is_closed && !self.treasury.query_row::<bool>(sql, [member.driver])? {
             return Err(TreasuryError::AccountClosed(key.into()));
         }
         Ok(member)
@@ -219,15 +233,38 @@ impl<'a> Payments<'a> {
         let sql =
             "SELECT * FROM uncollected_payments WHERE kind = 'bank' AND id > (SELECT held_payment_id FROM status)";
         for payment in self.treasury.query_rows::<Payment>(sql, [])? {
-            let price = self.get_payment_price(&payment, time)?;
-            let amount_wh = (payment.value_minor * 1_000 / price).clamp(1, MAX_AMOUNT_WH.into());
-            self.treasury.execute("UPDATE payments SET amount_wh = ? WHERE id = ?", (amount_wh, payment.id))?;
-            let entry =
-                Journal::new(self.treasury).begin_entry("payment repriced", time).with_party(&payment.format_owner());
-            let entry = entry.with_reference(&payment.reference).with_energy(amount_wh - payment.amount_wh);
-            entry.post(Account::UncollectedCredit, Account::UncollectedCredit, 0)?;
+            self.reprice_payment(&payment, time)?;
         }
         Ok(())
+    }
+
+    /// Sets the energy of an uncollected bank payment to what its `value_minor` buys.
+    pub(crate) fn reprice_payment(self, payment: &Payment, time: i64) -> Result<()> {
+        let amount_wh = compute_energy_wh(payment.value_minor, self.get_payment_price(payment, time)?);
+        if amount_wh == payment.amount_wh {
+            return Ok(());
+        }
+        self.treasury.execute("UPDATE payments SET amount_wh = ? WHERE id = ?", (amount_wh, payment.id))?;
+        let entry =
+            Journal::new(self.treasury).begin_entry("payment repriced", time).with_party(&payment.format_owner());
+        let entry = entry.with_reference(&payment.reference).with_energy(amount_wh - payment.amount_wh);
+        entry.post(Account::UncollectedCredit, Account::UncollectedCredit, 0)
+    }
+
+    /// Sets what the energy of an uncollected payment is worth. The rest of a bank payment repays its member's
+    /// debt, a make-good costs the cooperative the difference, and cash keeps its value.
+    pub(crate) fn set_value(self, payment: Payment, value_minor: i64, time: i64) -> Result<Payment> {
+        let change_minor = value_minor - payment.value_minor;
+        if change_minor == 0 || matches!(payment.kind, PaymentKind::Desk | PaymentKind::Opening) {
+            return Ok(payment);
+        }
+        self.treasury.execute("UPDATE payments SET value_minor = ? WHERE id = ?", (value_minor, payment.id))?;
+        let entry =
+            Journal::new(self.treasury).begin_entry("value corrected", time).with_party(&payment.format_owner());
+        let entry = entry.with_reference(&payment.reference);
+        let account = if payment.kind == PaymentKind::Bank { Account::Chargebacks } else { Account::MakeGoods };
+        entry.post(account, Account::UncollectedCredit, change_minor)?;
+        Ok(Payment { value_minor, ..payment })
     }
 
     /// Converts a bank payment into energy, rounding down. Every refusal comes before the first write, so a caller may go
@@ -257,7 +294,7 @@ impl<'a> Payments<'a> {
             .find_currency()?
             .map(|currency| currency.format_amount(stored.amount_minor) + " for ");
         let (energy_kwh, owner) = (stored.amount_wh as f64 / 1e3, stored.format_owner());
-        let date = &format_time(stored.get_day() * DAY_S)[..10];
+        let date = format_day(stored.get_day());
         let recorded = format!("{}{energy_kwh} kWh from member_id={owner} on {date}", amount.unwrap_or_default());
         Ok(TreasuryError::PaymentConflict { reference: stored.reference.clone(), recorded })
     }
@@ -272,9 +309,17 @@ impl<'a> Payments<'a> {
         self.treasury.find_row("DELETE FROM top_up_intent RETURNING reference, time", [])
     }
 
-    /// Records cash for `amount_wh` at the current price.
-    pub fn insert_desk_payment(self, reference: &str, owner: &MemberRow, amount_wh: u32, time: i64) -> Result<Payment> {
-        let value_minor = Prices::new(self.treasury).load_tariffs()?.get_at(time).compute_value_minor(amount_wh.into());
+    /// Records cash for `amount_wh`: `value_minor` if a grant states that, or else its cost at the price of `time`.
+    pub fn insert_desk_payment(
+        self,
+        reference: &str,
+        owner: &MemberRow,
+        amount_wh: u32,
+        value_minor: Option<i64>,
+        time: i64,
+    ) -> Result<Payment> {
+        let tariff = Prices::new(self.treasury).load_tariffs()?.get_at(time);
+        let value_minor = value_minor.unwrap_or_else(|| tariff.compute_value_minor(amount_wh.into()));
         let payment = Payment::new(PaymentKind::Desk, reference, owner, time);
         let payment = Payment { amount_minor: value_minor, value_minor, amount_wh: amount_wh.into(), ..payment };
         self.insert_payment(payment, Account::Cash, time)

@@ -88,9 +88,6 @@ impl<'a> Reversals<'a> {
             .with_party(&payment.format_owner())
             .with_reference(reference);
         let debt_minor = payment.compute_repaid_minor() + payment.value_minor - value_minor;
-        if debt_minor > 0 {
-            crate::LostRepayments::new(treasury).expire_mismatched_payments(payment, time)?;
-        }
         entry.post(Account::Chargebacks, account, debt_minor)?;
         entry.with_energy(amount_wh).post(Account::UncollectedCredit, account, value_minor)?;
         let sql = "UPDATE payments SET void_kind = ?, void_period = (SELECT period FROM open_period) WHERE id = ?";

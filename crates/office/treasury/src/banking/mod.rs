@@ -30,7 +30,6 @@ pub use import::{BankImportRow, BankImportSummary, BankImporter, Subtotal};
 pub use mappings::CsvMappings;
 pub use payment_files::{Destination, PaymentFile, PaymentFiles, PlannedTransfer};
 pub use payment_list::{PaymentList, PaymentOutcome};
-pub(crate) use reports::MAX_UNDATED_AGE_DAYS;
 pub use standing_orders::ListFile;
 pub use transactions::{BankTransactionRow, BankTransactions, TransactionState};
 pub use transfers::{Transfer, TransferState, Transfers};

@@ -40,11 +40,6 @@ impl<'a> PhoneLinks<'a> {
         }
     }
 
-    /// Returns whether the driver belongs to a member who is missing from the database.
-    pub(crate) fn is_member_missing(self, driver: DriverId) -> Result<bool> {
-        self.treasury.query_row("SELECT EXISTS (SELECT 1 FROM unlinked_drivers WHERE driver = ?)", [driver])
-    }
-
     /// Links the drivers whose key records have come back after a restore to the members that those records name.
     pub(crate) fn link_returned_drivers(self, office: &Office) -> Result<()> {
         let drivers: Vec<(DriverId, i64)> = self.treasury.query_rows("SELECT * FROM unlinked_drivers", [])?;

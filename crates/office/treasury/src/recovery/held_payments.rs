@@ -1,35 +1,60 @@
-//! Which uncollected payments wait after a restore, and why.
+//! Lists the uncollected payments that wait after a restore, and books the treasurer's decisions about them.
 
+use std::collections::hash_map::{Entry, HashMap};
+
+use cowbridge_office::Office;
 use cowbridge_protocol::{DriverId, RecordNumber};
+use rusqlite::Params;
 use serde::{Deserialize, Serialize};
 
-use crate::accounting::payments::Payment;
-use crate::banking::MAX_UNDATED_AGE_DAYS;
-use crate::recovery::hold::{GRANT_RETURN_TIMEOUT_S, PaymentHold};
+use crate::accounting::payments::{Payment, PaymentKind, localize_date};
 use crate::recovery::missing_credit::MISSING_RECORD;
+use crate::recovery::phase::{PaymentFacts, PaymentOrigin, classify_payment};
 use crate::{
-    DAY_S, Grants, LostTransfers, Members, MissingCredit, Payments, RestoreHold, Result, ReturnedGrants, Treasury,
-    TreasuryError,
+    DAY_S, Grant, Grants, HoldReason, LostDecisions, LostTransfers, Members, MissingCredit, Payments, Positions,
+    RestoreHold, RestorePhase, Result, ReturnedGrants, Treasury, TreasuryError,
 };
 
-/// Why the lost office may have credited or cancelled a payment.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
-pub enum HoldReason {
-    #[error("the treasurer has not finished the restore")]
-    Restore,
-    #[error("a lost payment file has refunded the member")]
-    LostRefund,
-    #[error("the member has a grant without a payment")]
-    UnmatchedGrant,
-    #[error("a grant of another member has its reference; assign it to that member, or release it")]
-    OtherMembersGrant,
-    #[error("it may be the payment of written-off credit")]
-    WrittenOffGrant,
-    #[error("records of the lost office are still missing")]
-    MissingRecords,
-    #[error("the lost office may have delivered it, and that grant may still come back")]
-    PossibleDelivery,
+/// Selects [`UncollectedRow`]s from `candidates`, which are rows of `uncollected_payments`.
+const FACTS_SQL: &str = "
+    SELECT id, reference, coalesce(member_id, '#' || driver) AS member, owner, time, is_dated, amount_minor, amount_wh,
+           id IN restored_payments AS is_in_backup, id IN released_payments AS is_released,
+           EXISTS (SELECT 1 FROM lost_transfers WHERE holder = member_id AND kind = 'refund') AS has_lost_transfer,
+           (SELECT record FROM reference_hashes CROSS JOIN grants ON reference_hash = hash
+            WHERE payment = id AND (unmatched_minor IS NOT NULL OR is_written_off)) AS conflicting_record,
+           EXISTS (SELECT 1 FROM unpaid_grants WHERE driver = owner)
+               OR EXISTS (SELECT 1 FROM missing_credit WHERE driver = owner) AS has_unpaid_credit,
+           EXISTS (SELECT 1 FROM receivables WHERE receivables.member = member_id AND receivables.amount_minor > 0) AS has_debt
+    FROM (SELECT *, coalesce((SELECT driver FROM members WHERE member_id = candidates.member_id), driver) AS owner
+          FROM candidates)
+    ORDER BY id";
+
+#[derive(Deserialize)]
+struct UncollectedRow {
+    id: i64,
+    reference: String,
+    member: String,
+    owner: Option<DriverId>,
+    time: i64,
+    is_dated: bool,
+    amount_minor: i64,
+    amount_wh: i64,
+    is_in_backup: bool,
+    is_released: bool,
+    has_lost_transfer: bool,
+    conflicting_record: Option<RecordNumber>,
+    has_unpaid_credit: bool,
+    has_debt: bool,
+}
+
+impl UncollectedRow {
+    fn get_origin(&self) -> PaymentOrigin {
+        match (self.is_in_backup, self.is_dated) {
+            (true, _) => PaymentOrigin::Backup,
+            (false, true) => PaymentOrigin::Dated { day: self.time.div_euclid(DAY_S) },
+            (false, false) => PaymentOrigin::Undated,
+        }
+    }
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -37,10 +62,53 @@ pub struct HeldPayment {
     pub member: String,
     pub reference: String,
     pub time: i64,
+    pub amount_minor: i64,
     pub amount_wh: i64,
     pub reason: HoldReason,
     /// The likeliest grant without a payment that may have credited it.
     pub record: Option<RecordNumber>,
+    /// Whether `record` has its member and amount, and is suggested for no other payment.
+    pub is_suggested: bool,
+}
+
+/// The result of a decision about many payments.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct BulkDecision {
+    pub payment_count: usize,
+    pub amount_minor: i64,
+    /// Payments that go on waiting.
+    pub held_payment_count: usize,
+}
+
+/// One driver's credit that no payment covers.
+#[derive(Clone)]
+struct UnpaidCredit {
+    /// Unmatched ones come first.
+    grants: Vec<Grant>,
+    unmatched_missing_wh: i64,
+    written_off_missing_wh: i64,
+}
+
+impl UnpaidCredit {
+    fn find_unmatched_record(&self) -> Option<RecordNumber> {
+        let grant = self.grants.first().filter(|grant| grant.unmatched_minor.is_some());
+        grant.map(|grant| grant.record).or((self.unmatched_missing_wh > 0).then_some(MISSING_RECORD))
+    }
+
+    fn find_written_off_record(&self, payment: &Payment) -> Option<RecordNumber> {
+        let grant = self.grants.iter().find(|grant| grant.unmatched_minor.is_none() && grant.has_amount_of(payment));
+        grant.map(|grant| grant.record).or((self.written_off_missing_wh >= payment.amount_wh).then_some(MISSING_RECORD))
+    }
+
+    /// Removes credit with the amount of `payment`, and returns its record.
+    fn take_suggestion(&mut self, payment: &Payment) -> Option<RecordNumber> {
+        if let Some(index) = self.grants.iter().position(|grant| grant.has_amount_of(payment)) {
+            return Some(self.grants.remove(index).record);
+        }
+        let totals_wh = [&mut self.unmatched_missing_wh, &mut self.written_off_missing_wh];
+        *totals_wh.into_iter().find(|total_wh| **total_wh >= payment.amount_wh)? -= payment.amount_wh;
+        Some(MISSING_RECORD)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -55,136 +123,153 @@ impl<'a> HeldPayments<'a> {
 
     /// Returns the held payments of all members.
     pub fn list_payments(self) -> Result<Vec<HeldPayment>> {
-        let (hold, mut rows) = (RestoreHold::new(self.treasury).load_payment_hold()?, Vec::new());
-        if !hold.has_begun {
-            return Ok(rows);
-        }
-        for payment in self.treasury.query_rows::<Payment>("SELECT * FROM uncollected_payments ORDER BY id", [])? {
-            let member = payment.format_owner();
-            let driver = Members::new(self.treasury).get_member(&member)?.driver;
-            if let Some(reason) = self.find_reason(&hold, &payment, driver, false)? {
-                let record = self.find_candidate(&hold, &payment, driver)?.map(|(_, record)| record);
-                let (time, Payment { reference, amount_wh, .. }) = (payment.get_instant(), payment);
-                rows.push(HeldPayment { member, reference, time, amount_wh, reason, record });
-            }
-        }
-        Ok(rows)
+        Ok(self.classify_payments("", [])?.into_iter().map(|(_, payment)| payment).collect())
     }
 
-    /// Records the treasurer's finding that the lost office has neither credited nor cancelled a held payment.
-    pub fn release_payment(self, reference: &str) -> Result<()> {
-        let (hold, error) =
-            (RestoreHold::new(self.treasury).load_payment_hold()?, || TreasuryError::NotHeld(reference.into()));
-        let payment = Payments::new(self.treasury)
-            .list_payments(reference)?
-            .pop()
-            .filter(Payment::is_uncollected)
-            .ok_or_else(error)?;
-        let driver = Members::new(self.treasury).get_member(&payment.format_owner())?.driver;
-        self.find_reason(&hold, &payment, driver, false)?.ok_or_else(error)?;
-        self.treasury.execute("INSERT INTO released_payments VALUES (?)", [payment.id]).map(drop)
-    }
-
-    /// Returns the driver's uncollected payments that are not held. `is_at_desk` means that a clerk has named the member.
-    pub fn list_collectable(self, driver: DriverId, is_at_desk: bool) -> Result<Vec<Payment>> {
-        let payments = Grants::new(self.treasury).list_uncollected_payments(driver)?;
-        if payments.is_empty() {
-            return Ok(payments);
+    /// Returns the driver's uncollected payments that are not held.
+    pub fn list_collectable(self, driver: DriverId) -> Result<Vec<Payment>> {
+        let mut payments = Grants::new(self.treasury).list_uncollected_payments(driver)?;
+        if !payments.is_empty() {
+            let condition = "WHERE member_id = (SELECT member_id FROM members WHERE driver = ?1)
+                             UNION ALL SELECT * FROM uncollected_payments WHERE driver = ?1";
+            let held_ids = Vec::from_iter(self.classify_payments(condition, [driver])?.iter().map(|(row, _)| row.id));
+            payments.retain(|payment| held_ids.binary_search(&payment.id).is_err());
         }
-        let (hold, mut collectable) = (RestoreHold::new(self.treasury).load_payment_hold()?, Vec::new());
-        for payment in payments {
-            if self.find_reason(&hold, &payment, Some(driver), is_at_desk)?.is_none() {
-                collectable.push(payment);
-            }
-        }
-        Ok(collectable)
+        Ok(payments)
     }
 
     /// Sums the driver's uncollected payments that are not held.
     pub fn sum_collectable_wh(self, driver: DriverId) -> Result<i64> {
-        Ok(self.list_collectable(driver, false)?.iter().map(|payment| payment.amount_wh).sum())
+        Ok(self.list_collectable(driver)?.iter().map(|payment| payment.amount_wh).sum())
     }
 
-    /// Returns whether the driver's phone may hold a lost grant for a payment that `resume` has released. Unless
-    /// `is_automatic`, a payment that was recorded after `resume` can count as new.
-    pub fn may_await_lost_grant(self, driver: DriverId, is_automatic: bool, time: i64) -> Result<bool> {
-        let hold = RestoreHold::new(self.treasury).load_payment_hold()?;
-        if hold.restore_time <= Some(time - GRANT_RETURN_TIMEOUT_S) || self.is_new_driver(Some(driver))? {
-            return Ok(false);
+    /// Returns the held ones among the uncollected payments that `condition` selects, by ascending ID.
+    fn classify_payments(
+        self,
+        condition: &str,
+        parameters: impl Clone + Params,
+    ) -> Result<Vec<(UncollectedRow, HeldPayment)>> {
+        let (hold, mut held_payments) = (RestoreHold::new(self.treasury).load_payment_hold()?, Vec::new());
+        let sql = "SELECT EXISTS (SELECT 1 FROM lost_transfers) OR EXISTS (SELECT 1 FROM unpaid_grants)";
+        if hold.phase == RestorePhase::Normal && !self.treasury.query_row::<bool>(sql, [])? {
+            return Ok(held_payments);
         }
-        for payment in self.list_collectable(driver, false)? {
-            if (is_automatic || hold.is_old(&payment)) && self.is_in_doubt(&hold, &payment)? {
-                return Ok(true);
+        // Each driver's unpaid credit, and the part of it that has not been suggested yet.
+        let mut credits = HashMap::<DriverId, [UnpaidCredit; 2]>::new();
+        let sql = format!("WITH candidates AS (SELECT * FROM uncollected_payments {condition}) {FACTS_SQL}");
+        for row in self.treasury.query_rows::<UncollectedRow>(&sql, parameters)? {
+            let (mut unmatched_record, mut written_off_record, mut suggestion_source) = (None, None, None);
+            if let Some(driver) = row.owner.filter(|_| row.has_unpaid_credit) {
+                let [credit, unsuggested] = match credits.entry(driver) {
+                    Entry::Occupied(entry) => entry.into_mut(),
+                    Entry::Vacant(entry) => {
+                        let credit = self.load_unpaid_credit(driver)?;
+                        entry.insert([credit.clone(), credit])
+                    }
+                };
+                let payment = Payments::new(self.treasury).get_payment(row.id)?;
+                unmatched_record = credit.find_unmatched_record();
+                written_off_record = credit.find_written_off_record(&payment);
+                suggestion_source = Some((unsuggested, payment));
             }
+            let facts = PaymentFacts {
+                id: row.id,
+                origin: row.get_origin(),
+                is_released: row.is_released,
+                has_lost_refund: row.has_lost_transfer
+                    && LostTransfers::new(self.treasury).has_unexplained_refund(&row.member)?,
+                has_conflicting_grant: row.conflicting_record.is_some(),
+                has_unmatched_credit: unmatched_record.is_some(),
+                fits_written_off_credit: written_off_record.is_some(),
+            };
+            let Some(reason) = classify_payment(hold.phase, hold.restore_day, &facts) else { continue };
+            let suggestion = suggestion_source.and_then(|(credit, payment)| credit.take_suggestion(&payment));
+            let payment = HeldPayment {
+                member: row.member.clone(),
+                reference: row.reference.clone(),
+                time: if row.is_dated { localize_date(row.time) } else { row.time },
+                amount_minor: row.amount_minor,
+                amount_wh: row.amount_wh,
+                reason,
+                record: suggestion.or(row.conflicting_record).or(unmatched_record).or(written_off_record),
+                is_suggested: suggestion.is_some(),
+            };
+            held_payments.push((row, payment));
         }
-        Ok(false)
+        Ok(held_payments)
     }
 
-    /// Returns whether the payment may be from before the restore, and the treasurer has not released it by itself.
-    fn is_in_doubt(self, hold: &PaymentHold, payment: &Payment) -> Result<bool> {
-        Ok(hold.may_predate_restore(payment) && !self.is_released(payment)?)
+    fn load_unpaid_credit(self, driver: DriverId) -> Result<UnpaidCredit> {
+        let sql = "SELECT * FROM unpaid_grants WHERE driver = ? ORDER BY is_written_off, record";
+        Ok(UnpaidCredit {
+            grants: self.treasury.query_rows(sql, [driver])?,
+            unmatched_missing_wh: MissingCredit::new(self.treasury).sum_unmatched_missing_wh(driver)?,
+            written_off_missing_wh: MissingCredit::new(self.treasury).sum_written_off_missing_wh(driver)?,
+        })
     }
 
+    /// Returns whether the treasurer has released the payment by its reference.
     pub(crate) fn is_released(self, payment: &Payment) -> Result<bool> {
-        self.treasury.query_row("SELECT EXISTS (SELECT 1 FROM released_payments WHERE id = ?)", [payment.id])
+        self.treasury.query_row("SELECT ? IN released_payments", [payment.id])
     }
 
-    /// A grant needs an enrolled phone, so the lost office has signed none for a driver who is new since the restore.
-    fn is_new_driver(self, driver: Option<DriverId>) -> Result<bool> {
-        self.treasury.query_row("SELECT EXISTS (SELECT 1 FROM new_drivers WHERE driver = ?)", [driver])
+    /// Records the treasurer's finding that the lost office has neither credited nor cancelled a held payment.
+    pub fn release_payment(self, reference: &str, time: i64) -> Result<()> {
+        let id = Payments::new(self.treasury).list_payments(reference)?.pop().map(|payment| payment.id);
+        let held_payment = self.classify_payments("WHERE id = ?", [id])?.pop();
+        let (row, _) = held_payment.ok_or_else(|| TreasuryError::NotHeld(reference.into()))?;
+        self.treasury.execute("INSERT INTO released_payments VALUES (?)", [row.id])?;
+        self.repay_debt(&row, time)
     }
 
-    fn find_reason(
-        self,
-        hold: &PaymentHold,
-        payment: &Payment,
-        driver: Option<DriverId>,
-        is_at_desk: bool,
-    ) -> Result<Option<HoldReason>> {
-        if !hold.has_begun || !self.is_in_doubt(hold, payment)? {
-            return Ok(None);
+    /// Like [`Self::release_payment`], for every payment that waits for no other reason than [`HoldReason::Restore`].
+    /// A grant that returns before a payment is collected still holds it again.
+    pub fn release_all_payments(self, time: i64) -> Result<BulkDecision> {
+        match RestoreHold::new(self.treasury).load_payment_hold()?.phase {
+            RestorePhase::Normal => return Err(TreasuryError::NotRestored),
+            RestorePhase::Held => return Err(TreasuryError::Held("the office is on hold".into())),
+            RestorePhase::Resumed | RestorePhase::Released { .. } => {}
         }
-        if LostTransfers::new(self.treasury).has_unexplained_refund(payment.member_id.as_deref())? {
-            return Ok(Some(HoldReason::LostRefund));
-        }
-        if ReturnedGrants::new(self.treasury).is_contested(payment)? {
-            return Ok(Some(HoldReason::OtherMembersGrant));
-        }
-        let is_new_driver = self.is_new_driver(driver)?;
-        // Neither the backup nor a date shows that the lost office knew it, so it rests on the treasurer's entry alone.
-        let is_new_entry = !payment.is_dated && !hold.is_in_backup(payment);
-        if hold.is_active() && !(hold.is_stale_copy && is_at_desk || is_new_driver && is_new_entry) {
-            return Ok(Some(HoldReason::Restore));
-        }
-        let awaited_reason = if hold.awaits_records && hold.is_old(payment) {
-            Some(HoldReason::MissingRecords)
-        } else {
-            (hold.awaits_unknown_records && hold.may_be_delivered(payment)).then_some(HoldReason::PossibleDelivery)
-        };
-        let reason = self.find_candidate(hold, payment, driver)?.map(|(reason, _)| reason);
-        Ok(reason.or(awaited_reason.filter(|_| !is_new_driver)))
+        LostDecisions::new(self.treasury).require_confirmed_decisions()?;
+        let (released, held): (Vec<_>, Vec<_>) =
+            self.classify_payments("", [])?.into_iter().partition(|(_, payment)| payment.reason == HoldReason::Restore);
+        released.iter().try_for_each(|(row, _)| self.repay_debt(row, time))?;
+        self.treasury
+            .execute("UPDATE status SET released_payment_id = (SELECT coalesce(max(id), 0) FROM payments)", [])?;
+        Ok(BulkDecision {
+            payment_count: released.len(),
+            amount_minor: released.iter().map(|(row, _)| row.amount_minor).sum(),
+            held_payment_count: held.len(),
+        })
     }
 
-    /// An unmatched grant may be for any of its member's old payments. A written-off one stays for good, so it counts
-    /// only if the energy fits, and not for an undated payment that is entered long after the restore.
-    fn find_candidate(
-        self,
-        hold: &PaymentHold,
-        payment: &Payment,
-        driver: Option<DriverId>,
-    ) -> Result<Option<(HoldReason, RecordNumber)>> {
-        let Some(driver) = driver else { return Ok(None) };
-        let sql =
-            "SELECT record FROM grants INDEXED BY unmatched_grants WHERE unmatched_minor IS NOT NULL AND driver = ?
-                   ORDER BY amount_wh != ?, record LIMIT 1";
-        if let Some(record) = self.treasury.find_row(sql, (driver, payment.amount_wh))? {
-            return Ok(Some((HoldReason::UnmatchedGrant, record)));
+    /// Lets a released bank payment repay the debt that was booked after its second import, as it would have before.
+    fn repay_debt(self, row: &UncollectedRow, time: i64) -> Result<()> {
+        if !row.has_debt || row.is_in_backup {
+            return Ok(());
         }
-        if Some(payment.time - MAX_UNDATED_AGE_DAYS * DAY_S) > hold.restore_time {
-            return Ok(None);
+        let (payments, owner) = (Payments::new(self.treasury), Members::new(self.treasury).get_member(&row.member)?);
+        let payment = payments.get_payment(row.id)?;
+        let debt_minor = Positions::new(self.treasury).compute_receivable_minor(&owner, time)?;
+        if payment.kind != PaymentKind::Bank || debt_minor <= 0 {
+            return Ok(());
         }
-        let is_missing = payment.amount_wh <= MissingCredit::new(self.treasury).sum_written_off_missing_wh(driver)?;
-        let record = ReturnedGrants::new(self.treasury).find_written_off_grant(driver, payment.amount_wh)?;
-        Ok(record.or(is_missing.then_some(MISSING_RECORD)).map(|record| (HoldReason::WrittenOffGrant, record)))
+        let value_minor = (payment.value_minor - debt_minor).max(0);
+        payments.reprice_payment(&payments.set_value(payment, value_minor, time)?, time)
+    }
+
+    /// Records the treasurer's finding that each held payment with a suggested grant has been credited by it.
+    pub fn match_suggested_grants(self, office: &Office, time: i64) -> Result<BulkDecision> {
+        let mut payments = self.list_payments()?;
+        payments.retain(|payment| payment.is_suggested);
+        for HeldPayment { record, reference, .. } in &payments {
+            let record = record.expect("a suggestion has a record");
+            ReturnedGrants::new(self.treasury).assign_grant(office, record, reference, None, time)?;
+        }
+        Ok(BulkDecision {
+            payment_count: payments.len(),
+            amount_minor: payments.iter().map(|payment| payment.amount_minor).sum(),
+            held_payment_count: self.list_payments()?.len(),
+        })
     }
 }

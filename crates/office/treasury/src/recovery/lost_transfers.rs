@@ -59,11 +59,10 @@ impl<'a> LostTransfers<'a> {
     }
 
     /// Returns whether lost files have paid the member more than the refunds in the books.
-    pub(crate) fn has_unexplained_refund(self, member_id: Option<&str>) -> Result<bool> {
-        let sql = "SELECT holder FROM lost_transfers WHERE kind = 'refund' AND holder = ?";
-        let member_id @ Some(_) = self.treasury.find_row::<String>(sql, [member_id])? else { return Ok(false) };
+    pub(crate) fn has_unexplained_refund(self, member_id: &str) -> Result<bool> {
         let mut refunds = Payouts::new(self.treasury).list_payables()?;
-        refunds.retain(|payable| payable.kind == PayableKind::Refund && payable.member_id == member_id);
+        refunds
+            .retain(|payable| payable.kind == PayableKind::Refund && payable.member_id.as_deref() == Some(member_id));
         Ok(refunds.iter().map(|payable| payable.amount_minor).sum::<i64>() < 0)
     }
 

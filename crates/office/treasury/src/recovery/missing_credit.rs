@@ -14,7 +14,16 @@ use crate::{
 pub(crate) const MISSING_RECORD: u64 = i64::MAX as u64;
 
 fn build_missing_grant(driver: DriverId, amount_wh: i64) -> Grant {
-    Grant { record: MISSING_RECORD, driver, amount_wh, reference_hash: None, unmatched_minor: None }
+    let (reference_hash, unmatched_minor, stated_value_minor, stated_repaid_minor) = Default::default();
+    Grant {
+        record: MISSING_RECORD,
+        driver,
+        amount_wh,
+        reference_hash,
+        unmatched_minor,
+        stated_value_minor,
+        stated_repaid_minor,
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -46,33 +55,10 @@ impl<'a> MissingCredit<'a> {
         )
     }
 
-    /// Marks payments as collected if they are exactly the driver's missing credit. A collection takes all of a
-    /// member's payments, so those that precede a collected one have been credited too.
-    pub(crate) fn match_missing_credit(self, time: i64) -> Result<()> {
-        let sql = "SELECT driver, missing_wh - made_good_wh FROM missing_credit WHERE missing_wh > made_good_wh";
-        for (driver, missing_wh) in self.treasury.query_rows::<(DriverId, i64)>(sql, [])? {
-            let sql = "SELECT max(time) FROM payments WHERE member_id = ? AND record IS NOT NULL";
-            let (collected_time,): (Option<i64>,) =
-                self.treasury.query_row(sql, [Members::new(self.treasury).find_member_id(driver)?])?;
-            let (mut payments, mut sum_wh) = (Grants::new(self.treasury).list_uncollected_payments(driver)?, 0);
-            payments.retain(|payment| {
-                let is_included = Some(payment.time) <= collected_time && sum_wh + payment.amount_wh <= missing_wh;
-                sum_wh += if is_included { payment.amount_wh } else { 0 };
-                is_included
-            });
-            if sum_wh == missing_wh {
-                for payment in &payments {
-                    Grants::new(self.treasury).match_grant(
-                        &build_missing_grant(driver, payment.amount_wh),
-                        payment,
-                        time,
-                    )?;
-                }
-                self.treasury
-                    .execute("UPDATE missing_credit SET made_good_wh = missing_wh WHERE driver = ?", [driver])?;
-            }
-        }
-        Ok(())
+    /// Returns the missing credit that is neither made good nor matched to a payment.
+    pub(crate) fn sum_unmatched_missing_wh(self, driver: DriverId) -> Result<i64> {
+        let sql = "SELECT missing_wh - made_good_wh FROM missing_credit WHERE driver = ?";
+        Ok(self.treasury.find_row(sql, [driver])?.unwrap_or(0))
     }
 
     /// Returns the missing credit that has been made good, and that no payment has been matched to since.
@@ -84,9 +70,14 @@ impl<'a> MissingCredit<'a> {
     }
 
     /// Makes an uncollected payment pay for as much of its member's missing credit, instead of the cooperative.
-    pub(crate) fn match_written_off_credit(self, payment: &Payment, time: i64) -> Result<Grant> {
+    pub(crate) fn match_missing_credit(self, payment: &Payment, time: i64) -> Result<Grant> {
         let grant =
             build_missing_grant(Members::new(self.treasury).get_driver(&payment.format_owner())?, payment.amount_wh);
+        if self.sum_unmatched_missing_wh(grant.driver)? >= grant.amount_wh {
+            let sql = "UPDATE missing_credit SET made_good_wh = made_good_wh + ? WHERE driver = ?";
+            self.treasury.execute(sql, (grant.amount_wh, grant.driver))?;
+            return Grants::new(self.treasury).match_grant(&grant, payment, time).map(|()| grant);
+        }
         if self.sum_written_off_missing_wh(grant.driver)? < grant.amount_wh {
             return Err(TreasuryError::UnknownGrant(MISSING_RECORD));
         }
@@ -115,8 +106,9 @@ impl<'a> MissingCredit<'a> {
                 .with_driver(driver)?
                 .with_reference(&payment.reference);
             entry.post(Account::MakeGoods, Account::UncollectedCredit, payment.value_minor)?;
+            ReturnedGrants::new(self.treasury).hash_payment(office, &payment)?;
         }
-        ReturnedGrants::new(self.treasury).match_returned_grants(office, false, time)
+        ReturnedGrants::new(self.treasury).match_returned_grants(office, time)
     }
 
     /// Counts the top-ups without a payment, and one for each driver with missing credit that is not booked.

@@ -1,39 +1,35 @@
-//! Finds the payments of grants that have come back after a restore.
-
-use std::collections::HashMap;
+//! Finds the payments of grants that have come back after a restore. A match is automatic only if it is exact: the
+//! grant has the payment's reference and amount. The treasurer decides any other.
 
 use cowbridge_office::Office;
-use cowbridge_protocol::{DriverId, RecordNumber};
+use cowbridge_protocol::RecordNumber;
 
 use crate::accounting::grants::hash_references;
 use crate::accounting::payments::{Payment, PaymentKind};
-use crate::recovery::hold::GRANT_RETURN_TIMEOUT_S;
 use crate::recovery::missing_credit::MISSING_RECORD;
 use crate::{
-    Account, Correction, Grant, Grants, HeldPayments, Journal, LostRepayments, Members, MissingCredit, Payments,
-    PhoneLinks, RestoreHold, Result, Treasury, TreasuryError,
+    Account, Correction, Grant, Grants, HeldPayments, Journal, Members, MissingCredit, Payments, PhoneLinks, Result,
+    Treasury, TreasuryError,
 };
 
-/// Stored as the make-good's reason, by which [`WRITE_OFFS_SQL`] finds it.
-const WRITE_OFF_REASON: &str = "its payment was never found";
-const WRITE_OFFS_SQL: &str = "SELECT * FROM payments INDEXED BY make_goods
-    WHERE kind = 'make_good' AND reason = ?1 AND reference = 'RECORD-' || record";
+/// The payments of the driver `?1` that a grant can be for, the likeliest first: uncollected, collected, void. One that
+/// was void in the backup has no lost grant, and one of missing credit is reopened by the next refresh.
+const OWN_PAYMENTS_SQL: &str = "
+    SELECT * FROM (SELECT * FROM payments WHERE member_id = (SELECT member_id FROM members WHERE driver = ?1)
+                   UNION ALL SELECT * FROM payments WHERE driver = ?1)
+    WHERE record IS NOT ?2 AND (record IS NOT NULL OR void_kind IS NULL OR id IN restored_payments
+                                OR id > (SELECT backup_payment_id FROM status))
+    ORDER BY void_kind IS NOT NULL, record IS NOT NULL, id DESC";
 
-/// The greatest number in a reference such as `ID~2` that a returned grant is compared with.
-const MAX_ASSIGNMENT_NUMBER: u32 = 9;
+/// The payments of the backup with the hash `?` that nobody has changed since. The lost office had the same rows, so
+/// a grant of another member proves that a clerk has moved one. Any other may only share its reference.
+const MOVABLE_PAYMENTS_SQL: &str = "
+    SELECT payments.* FROM reference_hashes CROSS JOIN payments ON id = payment
+    WHERE hash = ? AND record IS NULL AND void_kind IS NULL AND id IN restored_payments
+    AND id <= (SELECT backup_payment_id FROM status)";
 
-fn has_reference(office: &Office, grant: &Grant, payment: &Payment) -> bool {
-    grant.reference_hash.is_some_and(|hash| hash_references(office, payment).contains(&hash))
-}
-
-/// A transaction that is assigned again after its collection gets the references `ID~2`, `ID~3` and so on. The restored
-/// office may know of fewer or more such collections than the lost one.
-fn has_renumbered_reference(office: &Office, grant: &Grant, payment: &Payment) -> bool {
-    let parts = payment.match_key.rsplit_once('~').filter(|(_, number)| number.parse::<u32>().is_ok());
-    let id = parts.map_or(&*payment.match_key, |(id, _)| id);
-    let mut references = (2..=MAX_ASSIGNMENT_NUMBER).map(|number| format!("{id}~{number}")).chain([id.into()]);
-    payment.kind == PaymentKind::Bank
-        && references.any(|text| Some(i64::from_le_bytes(office.hash_reference(&text))) == grant.reference_hash)
+fn is_open(payment: &Payment) -> bool {
+    payment.record.is_none() && payment.void_kind.is_none()
 }
 
 #[derive(Clone, Copy)]
@@ -46,205 +42,142 @@ impl<'a> ReturnedGrants<'a> {
         Self { treasury }
     }
 
-    /// Books a grant that no payment covers at the cooperative's cost.
-    pub(crate) fn write_off_grant(self, grant: &Grant, time: i64) -> Result<()> {
-        let correction = Correction { reference: format!("RECORD-{}", grant.record), reason: WRITE_OFF_REASON.into() };
+    /// Books an unmatched grant at the cooperative's cost, and returns that cost.
+    pub(crate) fn write_off_grant(self, grant: &Grant, time: i64) -> Result<i64> {
+        let correction =
+            Correction { reference: format!("RECORD-{}", grant.record), reason: "its payment was never found".into() };
         let owner = Members::new(self.treasury).get_owner(grant.driver)?;
-        Grants::new(self.treasury).match_grant(
-            grant,
-            &Payments::new(self.treasury).insert_make_good(&owner, grant.amount_wh, &correction, time)?,
-            time,
-        )
+        let make_good = Payments::new(self.treasury).insert_make_good(&owner, grant.amount_wh, &correction, time)?;
+        let value_minor = grant.stated_value_minor.unwrap_or(make_good.value_minor);
+        self.collect_payment(grant, make_good, Some(value_minor), time)?;
+        self.treasury.execute("UPDATE grants SET is_written_off = 1 WHERE record = ?", [grant.record])?;
+        Ok(value_minor)
     }
 
-    pub(crate) fn find_written_off_grant(self, driver: DriverId, amount_wh: i64) -> Result<Option<RecordNumber>> {
-        let sql = format!(
-            "SELECT record FROM grants WHERE record IN (SELECT record FROM ({WRITE_OFFS_SQL} AND amount_wh = ?2))
-             AND +driver = ?3"
-        );
-        self.treasury.find_row(&sql, (WRITE_OFF_REASON, amount_wh, driver))
-    }
-
-    /// Returns the top-ups that are unmatched or written off.
-    pub fn list_unpaid_grants(self) -> Result<Vec<Grant>> {
-        let sql = format!("SELECT * FROM grants WHERE record IN (SELECT record FROM ({WRITE_OFFS_SQL}))");
-        let mut grants = Grants::new(self.treasury).list_unmatched_grants()?;
-        grants.append(&mut self.treasury.query_rows(&sql, [WRITE_OFF_REASON])?);
-        Ok(grants)
-    }
-
-    /// Matches grants that came back before their payments were recorded again, by the hash of the reference.
-    pub fn match_returned_grants(self, office: &Office, is_resuming: bool, time: i64) -> Result<()> {
+    /// Matches grants that came back before their payments were recorded again. It runs in every transaction, so it
+    /// reads only the new payments, and the grants that those or newly linked members may match.
+    pub fn match_returned_grants(self, office: &Office, time: i64) -> Result<()> {
         PhoneLinks::new(self.treasury).link_returned_drivers(office)?;
-        let mut grants = Vec::new();
-        for grant in self.list_unpaid_grants()? {
-            if !PhoneLinks::new(self.treasury).is_member_missing(grant.driver)?
-                && !self.match_own_payment(office, grant, is_resuming, time)?
-            {
-                grants.push(grant);
-            }
-        }
-        self.match_other_payments(office, grants, is_resuming, time)?;
-        LostRepayments::new(self.treasury).correct_repayments(office, time)
-    }
-
-    /// Returns the payments of the grant's member that have no grant, void ones included.
-    fn list_own_payments(self, grant: &Grant) -> Result<Vec<Payment>> {
-        let sql = "SELECT * FROM payments WHERE member_id = (SELECT member_id FROM members WHERE driver = ?1) AND +record IS NULL
-                   UNION ALL SELECT * FROM payments WHERE driver = ?1 AND +record IS NULL";
-        self.treasury.query_rows(sql, [grant.driver])
-    }
-
-    /// Returns whether a valid payment of the grant's member has settled it.
-    fn match_own_payment(self, office: &Office, grant: Grant, is_resuming: bool, time: i64) -> Result<bool> {
-        let mut payments = self.list_own_payments(&grant)?;
-        payments.retain(|payment| payment.void_kind.is_none());
-        let index = (payments.iter().position(|payment| has_reference(office, &grant, payment)))
-            .or_else(|| payments.iter().position(|payment| has_renumbered_reference(office, &grant, payment)));
-        match index.map(|index| payments.swap_remove(index)) {
-            Some(payment) if !self.may_be_other_payment(&grant, &payment, is_resuming, time)? => {
-                self.settle_grant(office, grant, payment, time).map(|()| true)
-            }
-            _ => Ok(false),
-        }
-    }
-
-    /// Matches `grants` to the payments that another member has, or that are void. A grant proves a decision of the lost
-    /// office, so it moves no payment that a clerk has assigned since the restore.
-    fn match_other_payments(self, office: &Office, grants: Vec<Grant>, is_resuming: bool, time: i64) -> Result<()> {
-        if grants.is_empty() {
+        if !self.treasury.query_row::<bool>("SELECT EXISTS (SELECT 1 FROM unpaid_grants)", [])? {
             return Ok(());
         }
-        let (hold, mut payment_ids) = (RestoreHold::new(self.treasury).load_payment_hold()?, HashMap::new());
-        let sql = "SELECT * FROM payments WHERE record IS NULL AND void_period IS NULL";
-        for payment in self.treasury.query_rows::<Payment>(sql, [])? {
-            payment_ids.extend(hash_references(office, &payment).map(|hash| (Some(hash), payment.id)));
-        }
-        for grant in grants {
-            let owner = Members::new(self.treasury).get_owner(grant.driver)?;
-            let sql = "SELECT * FROM payments WHERE id = ? AND record IS NULL AND void_period IS NULL";
-            let payment: Option<Payment> = self.treasury.find_row(sql, [payment_ids.get(&grant.reference_hash)])?;
-            let is_assigned = match &payment {
-                Some(payment) if payment.belongs_to(&owner) => continue,
-                Some(payment) => hold.is_recorded_since_backup(payment) && self.is_assigned_by_clerk(payment)?,
-                None => false,
-            };
-            let mut void_payments = self.list_own_payments(&grant)?;
-            void_payments.retain(|own| own.void_kind.is_some());
-            let is_renumbered =
-                |own| hold.is_recorded_since_backup(own) && has_renumbered_reference(office, &grant, own);
-            let index = (void_payments.iter().position(|own| has_reference(office, &grant, own)))
-                .or_else(|| void_payments.iter().position(is_renumbered));
-            let void_payment = index.map(|index| void_payments.swap_remove(index));
-            let contested_id = payment.as_ref().map(|payment| payment.id);
-            match payment.filter(|payment| !is_assigned && hold.may_predate_restore(payment)).or(void_payment) {
-                Some(payment) if !self.may_be_other_payment(&grant, &payment, is_resuming, time)? => {
-                    self.settle_grant(office, grant, payment, time)?
-                }
-                _ => {
-                    let sql = "INSERT OR IGNORE INTO contested_payments SELECT ?1, ?2 WHERE ?1 IS NOT NULL";
-                    self.treasury.execute(sql, (contested_id, grant.record))?;
-                }
+        self.hash_new_payments(office)?;
+        for record in self.treasury.query_rows("SELECT record FROM unchecked_grants", [])? {
+            self.treasury.execute("DELETE FROM unchecked_grants WHERE record = ?", [record])?;
+            if let Some(grant) = Grants::new(self.treasury).find_unpaid_grant(record)? {
+                self.match_exactly(office, grant, time)?;
             }
         }
         Ok(())
     }
 
-    /// Returns whether a clerk has chosen the payment's member, or has voided an earlier payment with its reference.
-    fn is_assigned_by_clerk(self, payment: &Payment) -> Result<bool> {
-        let sql = "SELECT EXISTS (SELECT 1 FROM bank_transactions WHERE payment_key = ?1 AND is_manual)
-                       OR EXISTS (SELECT 1 FROM payments WHERE match_key = ?1 AND void_kind = 'void')";
-        self.treasury.query_row(sql, [&payment.match_key])
+    /// Like [`Self::match_returned_grants`], after the energy of payments has changed.
+    pub(crate) fn match_all_grants(self, office: &Office, time: i64) -> Result<()> {
+        self.treasury.execute("INSERT OR IGNORE INTO unchecked_grants SELECT record FROM unpaid_grants", [])?;
+        self.match_returned_grants(office, time)
     }
 
-    /// Returns whether an unmatched or written-off grant of another member has the payment's reference.
-    pub(crate) fn is_contested(self, payment: &Payment) -> Result<bool> {
-        let sql = "SELECT record FROM contested_payments WHERE id = ?";
-        let Some(record) = self.treasury.find_row::<RecordNumber>(sql, [payment.id])? else { return Ok(false) };
-        Ok(self.list_unpaid_grants()?.iter().any(|grant| grant.record == record))
-    }
-
-    /// Transactions that share a bank reference are numbered in the order of their import, which a restore can change.
-    pub(crate) fn has_shared_reference(self, payment: &Payment) -> Result<bool> {
-        let sql = "SELECT instr(?1, '#') OR EXISTS (SELECT 1 FROM bank_transactions WHERE id = ?1 || '#2')";
-        self.treasury.query_row(sql, [&payment.match_key])
-    }
-
-    /// Until the treasurer resumes, the bank file with another transaction of the same reference may still be missing.
-    /// After an early `resume` it may be too, so a grant moves no payment while lost grants count as on their way back,
-    /// and never one with another energy, or one that the backup lacks. A payment whose energy differs may also have been
-    /// corrected by the lost office, and one in the backup has been, because its energy was fixed.
-    pub(crate) fn may_be_other_payment(
-        self,
-        grant: &Grant,
-        payment: &Payment,
-        is_resuming: bool,
-        time: i64,
-    ) -> Result<bool> {
-        let is_same_energy = payment.amount_wh == grant.amount_wh;
-        let is_same_member = payment.belongs_to(&Members::new(self.treasury).get_owner(grant.driver)?);
-        if is_same_energy && is_same_member {
-            return Ok(false);
+    fn hash_new_payments(self, office: &Office) -> Result<()> {
+        let sql = "SELECT * FROM payments NOT INDEXED
+                   WHERE id > (SELECT hashed_payment_id FROM status) AND record IS NULL AND void_period IS NULL";
+        for payment in self.treasury.query_rows(sql, [])? {
+            self.hash_payment(office, &payment)?;
         }
-        let hold = RestoreHold::new(self.treasury).load_payment_hold()?;
-        let is_in_backup = hold.is_in_backup(payment) || !hold.is_recorded_since_backup(payment);
-        if is_same_member && (is_in_backup || hold.is_active() && !is_resuming) {
-            return Ok(true);
+        let sql = "UPDATE status SET hashed_payment_id = (SELECT max(id) FROM payments)
+                   WHERE hashed_payment_id < (SELECT max(id) FROM payments)";
+        self.treasury.execute(sql, []).map(drop)
+    }
+
+    /// Stores the hashes of an uncollected payment, and queues the grants that hold one.
+    pub(crate) fn hash_payment(self, office: &Office, payment: &Payment) -> Result<()> {
+        for hash in hash_references(office, payment) {
+            self.treasury.execute("INSERT OR IGNORE INTO reference_hashes VALUES (?, ?)", (payment.id, hash))?;
+            let sql = "INSERT OR IGNORE INTO unchecked_grants SELECT record FROM grants WHERE reference_hash = ?";
+            self.treasury.execute(sql, [hash])?;
         }
-        let is_recent = hold.restore_time > Some(time - GRANT_RETURN_TIMEOUT_S);
-        let is_doubtful = is_recent || !is_same_energy || hold.is_recorded_since_backup(payment);
-        let awaits_files = hold.is_active() || !is_same_member && is_doubtful;
-        Ok((payment.is_dated || !is_same_energy) && !is_resuming && awaits_files
-            || self.has_shared_reference(payment)?)
+        Ok(())
+    }
+
+    /// Settles an unpaid grant if a payment has its reference and amount.
+    pub(crate) fn match_exactly(self, office: &Office, grant: Grant, time: i64) -> Result<()> {
+        self.hash_new_payments(office)?;
+        let is_exact = |payment: &Payment| grant.has_amount_of(payment) && grant.has_reference_of(office, payment);
+        let own_payments = self.treasury.query_rows(OWN_PAYMENTS_SQL, (grant.driver, MISSING_RECORD))?;
+        let mut payment = own_payments.into_iter().find(is_exact);
+        if !payment.as_ref().is_some_and(is_open)
+            && let Some(other) =
+                self.treasury.query_rows(MOVABLE_PAYMENTS_SQL, [grant.reference_hash])?.into_iter().find(is_exact)
+            && let Some(member_id) = Members::new(self.treasury).find_member_id(grant.driver)?
+        {
+            payment = Some(self.move_payment(other, &member_id, time)?);
+        }
+        payment.map_or(Ok(()), |payment| self.settle_grant(grant, payment, grant.stated_value_minor, time))
     }
 
     /// Records the treasurer's finding that the grant `record` has credited the payment that now has `reference`.
     /// If that payment has been collected again or reversed, or released to another member, the member owes the grant.
-    pub fn assign_grant(self, office: &Office, record: RecordNumber, reference: &str, time: i64) -> Result<Grant> {
-        let payment = Payments::new(self.treasury).list_payments(reference)?.pop();
+    ///
+    /// `repaid_minor` is the part of the payment that has repaid a debt. It is required if the amounts differ.
+    pub fn assign_grant(
+        self,
+        office: &Office,
+        record: RecordNumber,
+        reference: &str,
+        repaid_minor: Option<i64>,
+        time: i64,
+    ) -> Result<Grant> {
+        let mut payments = Payments::new(self.treasury).list_payments(reference)?;
         if record == MISSING_RECORD {
-            let payment = payment.filter(Payment::is_uncollected);
-            return MissingCredit::new(self.treasury)
-                .match_written_off_credit(&payment.ok_or(TreasuryError::NotVoidable(reference.into()))?, time);
+            let payment =
+                payments.pop().filter(Payment::is_uncollected).ok_or(TreasuryError::NotHeld(reference.into()))?;
+            return MissingCredit::new(self.treasury).match_missing_credit(&payment, time);
         }
-        let grant = self.list_unpaid_grants()?.into_iter().find(|grant| grant.record == record);
-        let grant = grant.ok_or(TreasuryError::UnknownGrant(record))?;
+        let grant = Grants::new(self.treasury).find_unpaid_grant(record)?.ok_or(TreasuryError::UnknownGrant(record))?;
         let owner = Members::new(self.treasury).get_owner(grant.driver)?;
-        match payment.filter(|payment| payment.record != Some(record)) {
+        payments.sort_by_key(|payment| payment.belongs_to(&owner));
+        match payments.pop().filter(|payment| payment.record != Some(record)) {
             Some(payment) if payment.belongs_to(&owner) => {
-                self.settle_grant(office, grant, payment, time).map(|()| grant)
+                let value_minor = choose_value_minor(&grant, &payment, repaid_minor)?;
+                self.settle_grant(grant, payment, value_minor, time)?
             }
             Some(payment)
-                if (has_reference(office, &grant, &payment) || has_renumbered_reference(office, &grant, &payment))
+                if (grant.has_reference_of(office, &payment) || grant.has_amount_of(&payment))
                     && (!payment.is_uncollected() || HeldPayments::new(self.treasury).is_released(&payment)?) =>
             {
-                let unmatched = self.cancel_write_off(grant, time)?;
-                Grants::new(self.treasury).charge_surplus_grant(&unmatched, time).map(|()| grant)
+                Grants::new(self.treasury).charge_surplus_grant(&self.cancel_write_off(grant, time)?, &payment, time)?
             }
-            _ => Err(TreasuryError::NoMemberPayment { member: owner.format_key(), reference: reference.into() }),
+            _ => {
+                return Err(TreasuryError::NoMemberPayment { member: owner.format_key(), reference: reference.into() });
+            }
         }
+        Ok(grant)
     }
 
-    fn settle_grant(self, office: &Office, grant: Grant, mut payment: Payment, time: i64) -> Result<()> {
-        let mut grant = self.cancel_write_off(grant, time)?;
-        if payment.record.is_some() || payment.void_kind.is_some() {
-            if payment.record.is_none() && payment.kind == PaymentKind::Bank {
-                let value_minor =
-                    LostRepayments::new(self.treasury).compute_bought_minor(office, &grant, &payment, time)?;
-                grant = self.revalue_grant(grant, value_minor, time)?;
-                Grants::new(self.treasury).mark_collected(&payment, grant.record)?;
-            }
-            return Grants::new(self.treasury).charge_surplus_grant(&grant, time);
+    /// Books an unpaid grant against a payment of its member. `value_minor` is the part of the payment that has bought
+    /// the grant's energy, if that may differ from the payment's own value.
+    fn settle_grant(self, grant: Grant, payment: Payment, value_minor: Option<i64>, time: i64) -> Result<()> {
+        let grant = self.cancel_write_off(grant, time)?;
+        if is_open(&payment) {
+            return self.collect_payment(&grant, payment, value_minor, time);
         }
-        let owner = Members::new(self.treasury).get_owner(grant.driver)?;
-        if let Some(member_id) = owner.member_id.as_ref().filter(|_| !payment.belongs_to(&owner)) {
-            let has_repaid = payment.compute_repaid_minor() > 0;
-            payment = self.move_payment(payment, member_id, time)?;
-            if has_repaid {
-                LostRepayments::new(self.treasury).add_mismatched_payment(&payment)?;
-            }
+        let grant = self.revalue_grant(grant, value_minor.unwrap_or(payment.value_minor), time)?;
+        if payment.record.is_none() && payment.kind == PaymentKind::Bank {
+            Grants::new(self.treasury).mark_collected(&payment, grant.record)?;
         }
-        Grants::new(self.treasury).match_grant(&grant, &payment, time)
+        Grants::new(self.treasury).charge_surplus_grant(&grant, &payment, time)
+    }
+
+    /// Matches a grant to an uncollected payment of its member, which first gets `value_minor`.
+    pub(crate) fn collect_payment(
+        self,
+        grant: &Grant,
+        payment: Payment,
+        value_minor: Option<i64>,
+        time: i64,
+    ) -> Result<()> {
+        let value_minor = value_minor.unwrap_or(payment.value_minor);
+        let payment = Payments::new(self.treasury).set_value(payment, value_minor, time)?;
+        Grants::new(self.treasury).match_grant(grant, &payment, time)
     }
 
     /// Replaces the provisional value of an unmatched grant.
@@ -288,8 +221,9 @@ impl<'a> ReturnedGrants<'a> {
         if grant.unmatched_minor.is_some() {
             return Ok(grant);
         }
-        let make_good: Payment =
-            self.treasury.query_row(&format!("{WRITE_OFFS_SQL} AND record = ?2"), (WRITE_OFF_REASON, grant.record))?;
+        let sql = "SELECT * FROM payments WHERE match_key = 'RECORD-' || ?1 AND record = ?1";
+        let make_good: Payment = self.treasury.query_row(sql, [grant.record])?;
+        self.treasury.execute("UPDATE grants SET is_written_off = 0 WHERE record = ?", [grant.record])?;
         let sql =
             "UPDATE payments SET record = NULL, void_kind = 'void', void_period = (SELECT period FROM open_period)
                    WHERE id = ?";
@@ -298,5 +232,24 @@ impl<'a> ReturnedGrants<'a> {
         let entry = entry.with_reference(&make_good.reference);
         entry.post(Account::UnmatchedGrants, Account::MakeGoods, make_good.value_minor)?;
         Grants::new(self.treasury).mark_unmatched(grant, make_good.value_minor)
+    }
+}
+
+/// Returns the part of `payment` that has bought the energy of `grant`, if the treasurer or the grant states it.
+fn choose_value_minor(grant: &Grant, payment: &Payment, repaid_minor: Option<i64>) -> Result<Option<i64>> {
+    let (reference, is_bank) = (payment.reference.clone(), payment.kind == PaymentKind::Bank);
+    let max_minor = if is_bank { payment.amount_minor - 1 } else { 0 };
+    match repaid_minor {
+        None if grant.has_amount_of(payment) => Ok(grant.stated_value_minor),
+        None => Err(TreasuryError::GrantAmountDiffers {
+            record: grant.record,
+            reference,
+            granted_wh: grant.amount_wh,
+            payment_wh: payment.amount_wh,
+        }),
+        Some(repaid_minor) if (0..=max_minor).contains(&repaid_minor) => {
+            Ok(is_bank.then_some(payment.amount_minor - repaid_minor))
+        }
+        Some(repaid_minor) => Err(TreasuryError::InvalidRepayment { reference, repaid_minor, max_minor }),
     }
 }

@@ -105,7 +105,7 @@ impl<'a> Overviews<'a> {
         });
         let mut held_references = Vec::new();
         if let Some(driver) = member.driver {
-            let collectable = HeldPayments::new(self.treasury).list_collectable(driver, false)?;
+            let collectable = HeldPayments::new(self.treasury).list_collectable(driver)?;
             let payments = Grants::new(self.treasury).list_uncollected_payments(driver)?.into_iter();
             let held = payments.filter(|payment| collectable.iter().all(|other| other.id != payment.id));
             held_references.extend(held.map(|payment| payment.reference));
