@@ -14,8 +14,16 @@ export interface Cooperative {
   chargerAddresses: Record<string, string>;
 }
 
-/** A profile that release 0.2.0 has stored lacks these, until the next answer from the office. */
-type LaterField = "credit" | "payments" | "chargebackMinor" | "forgivenDebts" | "creditInDoubt" | "sellers" | "sites";
+/** A profile that an earlier release has stored may lack these, until the next answer from the office. */
+type LaterField =
+  | "credit"
+  | "payments"
+  | "chargebackMinor"
+  | "forgivenDebts"
+  | "creditInDoubt"
+  | "owedCredits"
+  | "sellers"
+  | "sites";
 
 export type Account = Omit<MemberAccount, LaterField> & Partial<Pick<MemberAccount, LaterField>>;
 

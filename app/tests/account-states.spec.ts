@@ -60,6 +60,20 @@ test("credit that the office holds in doubt is not shown as being replaced", asy
   await driver.checkScreen("chargers-in-doubt");
 });
 
+test("credit that the member owes after a restore of the office is explained", async ({ context, driver }) => {
+  // `lost_grants.rs` in `crates/office/office-service` tests the office's amounts.
+  await context.route("**/api/v1/account", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.account.chargebackMinor = 400;
+    json.account.owedCredits = [{ time: 1_798_761_600, amountWh: 10_000, valueMinor: 400 }];
+    await route.fulfill({ json });
+  });
+  await driver.joinWithCredit();
+  await driver.openRoute("/top-up");
+  await driver.expectText("10 kWh credited without a payment");
+  await expect(driver.page.getByLabel("Debts")).toContainText("Credit without a payment");
+});
+
 test("an invitation is accepted as mail programs and people pass it on", async ({ cooperative, driver }) => {
   const spellings = [
     (link: string) => `https://mail.example/redirect?url=${encodeURIComponent(link)}&id=1`,

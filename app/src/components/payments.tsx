@@ -37,7 +37,7 @@ export function LatestPaymentNotice(): VNode {
 }
 
 export function DebtList(): VNode | null {
-  const chargebackMinor = profile.value.account?.chargebackMinor ?? 0;
+  const { chargebackMinor = 0, owedCredits = [] } = profile.value.account ?? {};
   const { debts } = wallet.value!;
   if (chargebackMinor <= 0 && debts.length === 0) return null;
   return (
@@ -46,7 +46,7 @@ export function DebtList(): VNode | null {
       <ul class="card" aria-label="Debts">
         {chargebackMinor > 0 && (
           <AmountRow
-            title="Reversed payments"
+            title={owedCredits.length > 0 ? "Credit without a payment" : "Reversed payments"}
             detail="Your next transfer repays this before it buys credit"
             amount={formatMoney(chargebackMinor)}
           />
@@ -65,7 +65,7 @@ export function DebtList(): VNode | null {
 }
 
 export function PaymentList(): VNode | null {
-  const { payments = [], forgivenDebts = [] } = profile.value.account ?? {};
+  const { payments = [], forgivenDebts = [], owedCredits = [] } = profile.value.account ?? {};
   const rows = [
     ...payments.map((payment) => ({
       time: payment.time,
@@ -76,6 +76,14 @@ export function PaymentList(): VNode | null {
       time,
       detail: joinDetails(energyWh > 0 ? "Advance forgiven" : "Forgiven advance corrected", formatEnergy(energyWh)),
       amountMinor,
+    })),
+    ...owedCredits.map(({ time, amountWh, valueMinor }) => ({
+      time,
+      detail: joinDetails(
+        `${formatEnergy(amountWh)} credited without a payment after a failure at the office`,
+        "Your next transfer repays it",
+      ),
+      amountMinor: -valueMinor,
     })),
   ].sort((first, second) => second.time - first.time);
   if (rows.length === 0) return null;

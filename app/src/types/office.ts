@@ -30,6 +30,8 @@ export type ForgivenDebt = { period: number, time: number, energy_wh: number, va
 
 export type CreditInDoubt = { charger: ChargerId, amountWh: number, };
 
+export type OwedCredit = { time: number, amountWh: number, valueMinor: number, };
+
 export type Seller = { period: number, name: string, address: string, vatNumber: string | null, };
 
 export type Site = { charger: ChargerId, address: string | null, postalCode: string | null, city: string | null, evseId: string | null, connectorStandard: string | null, };
@@ -54,7 +56,7 @@ payments: Array<MemberPayment>,
 /**
  * Owed for reversed payments.
  */
-chargebackMinor: number, forgivenDebts: Array<ForgivenDebt>, creditInDoubt: Array<CreditInDoubt>,
+chargebackMinor: number, forgivenDebts: Array<ForgivenDebt>, creditInDoubt: Array<CreditInDoubt>, owedCredits: Array<OwedCredit>,
 /**
  * By ascending period.
  */

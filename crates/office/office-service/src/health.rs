@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::duties::DutyFailure;
 use crate::fleet::{FleetRow, ListFleet};
 use crate::mirror_alarm::find_mirror_alarm;
+use crate::restore::list_restore_alarms;
 use crate::{Actor, Command, Context, Execute, OfficeService};
 
 #[derive(Deserialize, Serialize)]
@@ -44,6 +45,7 @@ impl Command for GetHealth {
             subject: duty.clone(),
             message: format!("The duty \"{duty}\" has failed: {message}"),
         }));
+        alarms.extend(list_restore_alarms(&context.books.treasury)?);
         alarms.extend(find_mirror_alarm(context)?);
         alarms.extend(crate::bank::list_payment_alarms(&context.books.treasury)?);
         alarms.sort();

@@ -22,6 +22,8 @@ pub enum AlarmKind {
     ValidatorsWeakened,
     ToleranceReduced,
     OfficeHeld,
+    RestoreUnfinished,
+    GrantsOwed,
     DutyFailed,
     PaidTwice,
     LateSales,
@@ -38,6 +40,8 @@ impl AlarmKind {
         !matches!(
             self,
             Self::OfficeHeld
+                | Self::RestoreUnfinished
+                | Self::GrantsOwed
                 | Self::DutyFailed
                 | Self::PaidTwice
                 | Self::LateSales

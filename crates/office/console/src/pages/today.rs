@@ -178,6 +178,8 @@ impl TaskList<'_> {
             let url = match alarms[0].kind {
                 // The books and the chargers have tasks for these.
                 AlarmKind::OfficeHeld
+                | AlarmKind::RestoreUnfinished
+                | AlarmKind::GrantsOwed
                 | AlarmKind::LateSales
                 | AlarmKind::ChargerDiskLow
                 | AlarmKind::ChargerBacklog => continue,

@@ -1,12 +1,12 @@
 //! The treasurer's steps after a restore.
 
 use anyhow::ensure;
-use cowbridge_office::{RecordRecovery, RecordStatus};
+use cowbridge_office::{Alarm, AlarmKind, RecordRecovery, RecordStatus};
 use cowbridge_protocol::RecordNumber;
 use cowbridge_treasury::banking::AccountHolder;
 use cowbridge_treasury::{
     BulkDecision, DAY_S, DecisionKind, Grant, Grants, HeldPayment, HeldPayments, LostDecisions, LostTransfers,
-    OwedGrant, RestoreHold, RestoreStatus, Resumption, ReturnedGrants, Treasury,
+    OwedGrant, RestoreHold, RestorePhase, RestoreStatus, Resumption, ReturnedGrants, Treasury,
 };
 use jiff::civil::{Date, Time};
 use jiff::tz::Offset;
@@ -27,6 +27,24 @@ impl Query for GetRestoreStatus {
     fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<RestoreStatus> {
         Ok(treasury.read_atomically(|| RestoreStatus::load(treasury))?)
     }
+}
+
+/// The hold itself has the alarm [`AlarmKind::OfficeHeld`].
+pub(crate) fn list_restore_alarms(treasury: &Treasury) -> anyhow::Result<Vec<Alarm>> {
+    let RestoreStatus { phase, unconfirmed_decisions, held_payment_count, owed_grant_count, .. } =
+        RestoreStatus::load(treasury)?;
+    let restore_message = match unconfirmed_decisions.first() {
+        Some(kind) => Some(format!("The restore may have lost decisions. Enter again: {}", kind.get_description())),
+        None if phase == RestorePhase::Resumed || phase != RestorePhase::Held && held_payment_count > 0 => {
+            Some(format!("{held_payment_count} payments wait for the treasurer; see `office restore-status`"))
+        }
+        None => None,
+    };
+    let debt_message = (owed_grant_count > 0).then(|| {
+        format!("Members owe {owed_grant_count} grants that came back after a release or a reversal; see `office owed-grants`")
+    });
+    let alarms = [(AlarmKind::RestoreUnfinished, restore_message), (AlarmKind::GrantsOwed, debt_message)].into_iter();
+    Ok(alarms.filter_map(|(kind, message)| Some(Alarm { kind, subject: "office".into(), message: message? })).collect())
 }
 
 /// Sets the last date on which the lost office can have worked. Payments that were booked up to it wait.

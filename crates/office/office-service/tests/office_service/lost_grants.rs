@@ -1,6 +1,7 @@
 //! Payments that the lost office may have credited, and grants that come back late.
 
 use cowbridge_bank::{CsvMapping, format_creditor_reference};
+use cowbridge_office::AlarmKind;
 use cowbridge_office_service::accounts::{Block, CloseAccount};
 use cowbridge_office_service::bank::{ImportBankFile, SaveBankMapping};
 use cowbridge_office_service::delivery::DeliverPayments;
@@ -12,10 +13,11 @@ use cowbridge_office_service::restore::{
 };
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::*;
-use cowbridge_treasury::{DAY_S, DecisionKind};
+use cowbridge_treasury::{DAY_S, DecisionKind, MemberAccounts, Treasury};
 
 use crate::cooperative::{Cooperative, build_file, build_price};
 use crate::lost_decisions::{collect_by_phone, finish_restore, release_all_payments};
+use crate::lost_payments::list_alarm_kinds;
 use crate::recovery::lose_first_of_two_grants;
 
 /// Backs up, and delivers M0's payment A of 4.00. Its grant reaches the chargers, and not M0's phone.
@@ -264,6 +266,13 @@ fn member_owes_the_second_grant_of_one_payment() {
     assert_eq!(cooperative.get_balances_minor([Bank, MakeGoods, Chargebacks, PrepaidCredit]), [400, 0, 400, -800]);
     let [owed] = &cooperative.call(ListOwedGrants)[..] else { panic!("one grant is owed") };
     assert_eq!((&*owed.member, &*owed.reference, owed.value_minor), ("M0", "A", 400));
+    assert!(list_alarm_kinds(&cooperative).contains(&AlarmKind::GrantsOwed));
+    let treasury = Treasury::open(&cooperative.get_directory().get_database_path()).unwrap();
+    let driver = cooperative.get_statement(0, None).member.driver.unwrap();
+    let (account, _) =
+        MemberAccounts::new(&treasury).build_member_account(driver, cooperative.advance_time(0)).unwrap();
+    let owed_credits = Vec::from_iter(account.owed_credits.iter().map(|credit| (credit.amount_wh, credit.value_minor)));
+    assert_eq!((account.chargeback_minor, owed_credits), (400, vec![(10_000, 400)]));
     release_all_payments(&cooperative);
     cooperative.buy_credit(0, ChargerId(0), "B", "6.00");
     assert_eq!(cooperative.get_balances_minor([Bank, Chargebacks, PrepaidCredit]), [1_000, 0, -1_000]);

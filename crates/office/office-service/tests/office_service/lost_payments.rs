@@ -2,8 +2,10 @@
 
 use std::sync::atomic::Ordering;
 
+use cowbridge_office::AlarmKind;
 use cowbridge_office_service::accounts::Block;
 use cowbridge_office_service::delivery::DeliverPayments;
+use cowbridge_office_service::health::GetHealth;
 use cowbridge_office_service::money::{ChargeBack, VoidPayment};
 use cowbridge_office_service::reports::ListUnmatchedGrants;
 use cowbridge_office_service::restore::{
@@ -26,6 +28,10 @@ fn create_cooperative(member_count: usize) -> Cooperative {
     cooperative
 }
 
+pub fn list_alarm_kinds(cooperative: &Cooperative) -> Vec<AlarmKind> {
+    cooperative.call(GetHealth).alarms.iter().map(|alarm| alarm.kind).collect()
+}
+
 fn list_reasons(cooperative: &Cooperative) -> Vec<(String, HoldReason)> {
     cooperative.call(ListHeldPayments).into_iter().map(|payment| (payment.reference, payment.reason)).collect()
 }
@@ -44,9 +50,11 @@ fn release_waits_until_the_treasurer_has_dealt_with_lost_blocks() {
     let unconfirmed = cooperative.call(ConfirmDecisions { kinds: DecisionKind::ALL[1..].into() });
     assert_eq!(unconfirmed, [DecisionKind::Blocks]);
     cooperative.assert_refusal(ReleaseAllPayments::default(), "`office confirm-decisions blocks`");
+    assert!(list_alarm_kinds(&cooperative).contains(&AlarmKind::RestoreUnfinished));
     cooperative.call(Block { member: "M0".into() });
     cooperative.call(ConfirmDecisions { kinds: unconfirmed });
     cooperative.call(ReleaseAllPayments::default());
+    assert!(!list_alarm_kinds(&cooperative).contains(&AlarmKind::RestoreUnfinished));
     cooperative.spread_updates();
     assert!(cooperative.plug_in(0, 0, 1_000).is_none());
 

@@ -9,7 +9,8 @@ use crate::accounting::payments::INSTANT_SQL;
 use crate::accounting::positions::StoredPosition;
 use crate::banking::BankAccounts;
 use crate::{
-    ForgivenDebt, ForgivenDebts, HeldPayments, HostStatements, Members, Positions, Prices, Result, Tariff, Treasury,
+    ForgivenDebt, ForgivenDebts, Grants, HeldPayments, HostStatements, Members, OwedGrant, Positions, Prices, Result,
+    Tariff, Treasury,
 };
 
 /// A final payment.
@@ -77,6 +78,15 @@ pub struct CreditInDoubt {
     pub amount_wh: i64,
 }
 
+/// Credit that came back after a restore of the office, when its payment had been credited again or reversed.
+#[derive(Debug, Deserialize, Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub struct OwedCredit {
+    pub time: i64,
+    pub amount_wh: i64,
+    pub value_minor: i64,
+}
+
 /// `app/src/types/office.ts` is generated from this type.
 #[derive(Debug, Deserialize, Serialize, TS)]
 #[serde(rename_all = "camelCase")]
@@ -103,6 +113,7 @@ pub struct MemberAccount {
     pub chargeback_minor: i64,
     pub forgiven_debts: Vec<ForgivenDebt>,
     pub credit_in_doubt: Vec<CreditInDoubt>,
+    pub owed_credits: Vec<OwedCredit>,
     /// By ascending period.
     pub sellers: Vec<Seller>,
     /// Those of the booked sessions, and all in the valleys where the wallet last placed credit.
@@ -186,6 +197,9 @@ impl<'a> MemberAccounts<'a> {
                 "SELECT charger, in_doubt_wh AS amountWh FROM stranded_credit WHERE driver = ? AND in_doubt_wh > 0",
                 [driver],
             )?,
+            owed_credits: (Grants::new(self.treasury).list_owed_grants(Some(driver))?.into_iter())
+                .map(|OwedGrant { time, amount_wh, value_minor, .. }| OwedCredit { time, amount_wh, value_minor })
+                .collect(),
             sellers: self
                 .treasury
                 .query_rows("SELECT *, vat_number AS vatNumber FROM organizations ORDER BY period", [])?,
@@ -265,6 +279,7 @@ import type { BookedCredit, ChargerId, Lots } from "./wallet";
             MemberPayment::decl,
             ForgivenDebt::decl,
             CreditInDoubt::decl,
+            OwedCredit::decl,
             Seller::decl,
             Site::decl,
             MemberAccount::decl,
