@@ -195,7 +195,7 @@ impl<'a> TopUps<'a> {
         self.books.office.sign_top_up(
             &TopUpRequest { parts_wh, ..request.clone() },
             &reference,
-            Some(payment.get_grant_value()),
+            payment.get_grant_value(),
             self.time,
         )?;
         self.books.store_records(self.time)

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounting::payments::{Payment, PaymentKind, compute_match_key};
 use crate::recovery::missing_credit::MISSING_RECORD;
-use crate::{Account, Journal, Prices, Result, ReturnedGrants, Treasury};
+use crate::{Account, Journal, Payments, Result, ReturnedGrants, Treasury};
 
 /// A top-up.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -181,8 +181,8 @@ impl<'a> Grants<'a> {
 
     /// Returns the grant with its provisional value.
     pub(crate) fn credit_unmatched_grant(self, grant: Grant, time: i64) -> Result<Grant> {
-        let tariff = Prices::new(self.treasury).load_tariffs()?.get_at(time);
-        let value_minor = grant.stated_value_minor.unwrap_or_else(|| tariff.compute_value_minor(grant.amount_wh));
+        let value_minor =
+            Payments::new(self.treasury).choose_value_minor(grant.amount_wh, grant.stated_value_minor, time)?;
         self.add_lot(&grant, value_minor, Account::UnmatchedGrants, time)?;
         self.mark_unmatched(grant, value_minor)
     }

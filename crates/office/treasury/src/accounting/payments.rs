@@ -82,9 +82,10 @@ impl Payment {
         if self.kind == PaymentKind::Bank { self.amount_minor - self.value_minor } else { 0 }
     }
 
-    /// Returns what its grant states.
-    pub fn get_grant_value(&self) -> GrantValue {
-        GrantValue { value_minor: self.value_minor, repaid_minor: self.compute_repaid_minor() }
+    /// Returns what its grant states. A payment from before the first price has no value yet.
+    pub fn get_grant_value(&self) -> Option<GrantValue> {
+        let value = GrantValue { value_minor: self.value_minor, repaid_minor: self.compute_repaid_minor() };
+        (self.value_minor > 0).then_some(value)
     }
 
     pub fn require_money(self) -> Result<Self> {
@@ -309,6 +310,16 @@ impl<'a> Payments<'a> {
         self.treasury.find_row("DELETE FROM top_up_intent RETURNING reference, time", [])
     }
 
+    /// Returns `stated_minor`, or else the cost of `amount_wh` at `time`. Before the first price it is 0, because that
+    /// price opens the books and posts every value.
+    pub(crate) fn choose_value_minor(self, amount_wh: i64, stated_minor: Option<i64>, time: i64) -> Result<i64> {
+        let prices = Prices::new(self.treasury);
+        match stated_minor {
+            Some(stated_minor) if prices.find_currency()?.is_some() => Ok(stated_minor),
+            _ => Ok(prices.load_tariffs()?.get_at(time).compute_value_minor(amount_wh)),
+        }
+    }
+
     /// Records cash for `amount_wh`: `value_minor` if a grant states that, or else its cost at the price of `time`.
     pub fn insert_desk_payment(
         self,
@@ -318,8 +329,7 @@ impl<'a> Payments<'a> {
         value_minor: Option<i64>,
         time: i64,
     ) -> Result<Payment> {
-        let tariff = Prices::new(self.treasury).load_tariffs()?.get_at(time);
-        let value_minor = value_minor.unwrap_or_else(|| tariff.compute_value_minor(amount_wh.into()));
+        let value_minor = self.choose_value_minor(amount_wh.into(), value_minor, time)?;
         let payment = Payment::new(PaymentKind::Desk, reference, owner, time);
         let payment = Payment { amount_minor: value_minor, value_minor, amount_wh: amount_wh.into(), ..payment };
         self.insert_payment(payment, Account::Cash, time)

@@ -137,7 +137,7 @@ impl<'a> ReturnedGrants<'a> {
         payments.sort_by_key(|payment| payment.belongs_to(&owner));
         match payments.pop().filter(|payment| payment.record != Some(record)) {
             Some(payment) if payment.belongs_to(&owner) => {
-                let value_minor = choose_value_minor(&grant, &payment, repaid_minor)?;
+                let value_minor = find_bought_minor(&grant, &payment, repaid_minor)?;
                 self.settle_grant(grant, payment, value_minor, time)?
             }
             Some(payment)
@@ -160,7 +160,9 @@ impl<'a> ReturnedGrants<'a> {
         if is_open(&payment) {
             return self.collect_payment(&grant, payment, value_minor, time);
         }
-        let grant = self.revalue_grant(grant, value_minor.unwrap_or(payment.value_minor), time)?;
+        let value_minor = value_minor.or(Some(payment.value_minor));
+        let value_minor = Payments::new(self.treasury).choose_value_minor(grant.amount_wh, value_minor, time)?;
+        let grant = self.revalue_grant(grant, value_minor, time)?;
         if payment.record.is_none() && payment.kind == PaymentKind::Bank {
             Grants::new(self.treasury).mark_collected(&payment, grant.record)?;
         }
@@ -175,8 +177,10 @@ impl<'a> ReturnedGrants<'a> {
         value_minor: Option<i64>,
         time: i64,
     ) -> Result<()> {
-        let value_minor = value_minor.unwrap_or(payment.value_minor);
-        let payment = Payments::new(self.treasury).set_value(payment, value_minor, time)?;
+        let payments = Payments::new(self.treasury);
+        let value_minor =
+            payments.choose_value_minor(grant.amount_wh, value_minor.or(Some(payment.value_minor)), time)?;
+        let payment = payments.set_value(payment, value_minor, time)?;
         Grants::new(self.treasury).match_grant(grant, &payment, time)
     }
 
@@ -236,7 +240,7 @@ impl<'a> ReturnedGrants<'a> {
 }
 
 /// Returns the part of `payment` that has bought the energy of `grant`, if the treasurer or the grant states it.
-fn choose_value_minor(grant: &Grant, payment: &Payment, repaid_minor: Option<i64>) -> Result<Option<i64>> {
+fn find_bought_minor(grant: &Grant, payment: &Payment, repaid_minor: Option<i64>) -> Result<Option<i64>> {
     let (reference, is_bank) = (payment.reference.clone(), payment.kind == PaymentKind::Bank);
     let max_minor = if is_bank { payment.amount_minor - 1 } else { 0 };
     match repaid_minor {
