@@ -8,7 +8,7 @@ that had not switched never finalized again.
 **Cause.** Every key change excluded every retired charger, and no node carried a key for one.
 
 **Fix.** No change excludes a retired validator while a needed set has no slack without it, and nodes carry its key. Release 0.3.0 does not,
-so a batched change waits until a later format is active. A change after a theft never waits.
+so a batched change waits until format 4 is active. A change after a theft never waits.
 
 **Test.** `key_change_spares_a_retired_validator_while_a_log_needs_it` in `crates/testing/harness/tests/harness/needed_validators.rs`. The
 lifecycle swarm now changes keys in every run.

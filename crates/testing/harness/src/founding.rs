@@ -7,8 +7,8 @@ use cowbridge_node::{Identity, Network};
 use cowbridge_office::create_genesis;
 use cowbridge_phone::{Phone, Region};
 use cowbridge_protocol::{
-    ChannelId, ChannelLink, ChargerId, ChargerInfo, Directory, DriverId, Hash, Opening, OpeningMember, Openings,
-    PrivateRecord, Record, RecordNumber, SecretKey, Signed, TransferOrder,
+    ChannelId, ChannelLink, ChargerId, ChargerInfo, Directory, DriverId, Hash, LedgerFormat, Opening, OpeningMember,
+    Openings, PrivateRecord, PublicRecord, Record, RecordContent, RecordNumber, SecretKey, Signed, TransferOrder,
 };
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::Peer;
@@ -36,6 +36,16 @@ impl Founding {
 
     pub fn new(charger_count: u32) -> Self {
         Self::from_chargers(ChargerId::range(0..charger_count).map(Self::describe_charger).collect())
+    }
+
+    /// Returns the cooperative as a release with `format` would have founded it.
+    pub fn with_format(mut self, format: LedgerFormat) -> Self {
+        let (mut directory, office) =
+            (Directory::new(self.get_directory().get_roster().clone()), &self.office_identity);
+        let activation = RecordContent::new_public(u32::MAX.into(), &PublicRecord::ActivateFormat { format });
+        directory.apply_record(&Record::sign(activation, &office.network, &office.secret_key).into());
+        (self.region, self.network.directory) = (Region::new(directory.clone()), directory);
+        self
     }
 
     /// The valleys are named `valley-0`, `valley-1` and so on.

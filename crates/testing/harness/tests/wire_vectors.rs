@@ -81,6 +81,13 @@ fn build_vectors() -> Vec<Value> {
         (PrivateRecord::Grant(grant.clone()), Annex { elapsed_s: 60, parts_wh: vec![15_000], ..Annex::default() });
     let content = RecordContent::new_annexed(64, &packed.0, &packed.1, LedgerFormat::VERSION_3, network, &ledger_key);
     vectors.add_vector("record 64, a packed top-up", &packed, encode(&Record::sign(content, network, &office_key)));
+    for (number, value_minor, repaid_minor) in [(256, 600, 0), (320, 599, 1_401)] {
+        let annex = Annex { value: Some(GrantValue { value_minor, repaid_minor }), ..packed.1.clone() };
+        let content =
+            RecordContent::new_annexed(number, &packed.0, &annex, LedgerFormat::VERSION_4, network, &ledger_key);
+        let name = format!("record {number}, that top-up with a value");
+        vectors.add_vector(&name, annex, encode(&Record::sign(content, network, &office_key)));
+    }
     let allowance = Allowance { driver_limit_wh: 150_000, caps_wh: vec![(ChargerId(0), 500_000)] };
     let records =
         [("grant record", PrivateRecord::Grant(grant)), ("allowance record", PrivateRecord::Allowance(allowance))];
@@ -217,6 +224,15 @@ fn build_vectors() -> Vec<Value> {
     vectors.add_vector("entry that selects that key", &selection, selection.encode(LedgerFormat::VERSION_3));
     let content = RecordContent::new_rekeyed(192, (&packed.0, &packed.1), false, network, (&keys, id));
     vectors.add_vector("record 192, under that key", packed, encode(&Record::sign(content, network, &office_key)));
+    let (mut directory, mut keys) = (directory.clone(), keys);
+    for charger in [1, 2].map(ChargerId) {
+        let change = KeyChanges::default().draft_change([charger].into(), 90, &office_key);
+        keys.derive_key(change.id);
+        let content = RecordContent::new_public(128 * u64::from(charger.0), &PublicRecord::ChangeLedgerKey(change));
+        directory.apply_record(&Record::sign(content, network, &office_key).into());
+    }
+    let (id, key) = directory.get_key_changes().derive_joint_keys(&keys).remove(0);
+    vectors.add_vector("joint key of that change and one that excludes charger 2", id, key.0);
 
     let (tree, version) = (PieceTree::new(&[7; RELEASE_PIECE_BYTES + 3]), SoftwareVersion([0, 3, 1]));
     let file = PublishedFile { version, target: "arm".into(), base_hash: None, size: 16_387, root: tree.get_root() };

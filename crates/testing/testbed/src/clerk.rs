@@ -9,12 +9,12 @@ use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::{LogState, PostingKind};
 use cowbridge_node::{Disks, Replica};
 use cowbridge_office::{
-    AccountKeys, Balances, ChargerLifecycle, Destinations, DutyKind, DutyOutcome, LedgerDuty, Office, OfficeContact,
-    OutstandingReceipts, ReceiptWait, Replacements, ValidatorPlanner, list_duties, split_amount,
+    AccountKeys, AccountReader, Balances, ChargerLifecycle, Destinations, DutyKind, DutyOutcome, LedgerDuty, Office,
+    OfficeContact, OutstandingReceipts, ReceiptWait, Replacements, ValidatorPlanner, list_duties, split_amount,
 };
 use cowbridge_phone::{Phone, PlugIn};
 use cowbridge_placement::{PastSession, Traffic};
-use cowbridge_protocol::{ChargerId, DriverId, PublicKey, TopUpRequest, WalletUpdate};
+use cowbridge_protocol::{ChargerId, DriverId, GrantValue, PublicKey, TopUpRequest, WalletUpdate};
 use cowbridge_scenario::{FaultKind, Scenario};
 use cowbridge_storage::MemoryDisk;
 
@@ -22,6 +22,9 @@ use crate::observer::read_ledger;
 use crate::treasurer::Treasurer;
 use crate::world::derive_key;
 use crate::{OfficeCommand, Radio, World, run_contact};
+
+/// Gives each grant a value, so that its record has the size of a real one.
+const PRICE_MINOR_PER_KWH: u64 = 40;
 
 pub struct OfficeClerk {
     pub(crate) treasurer: Treasurer,
@@ -141,8 +144,10 @@ impl OfficeClerk {
             self.enrolments.push((number, driver));
         }
         let request = &self.redirect_unknown_parts(request)?;
-        let update = self.office.top_up(request, &topup_index.to_string(), time)?;
-        let amount_wh = request.parts_wh.iter().map(|&(_, amount_wh)| u64::from(amount_wh)).sum();
+        let amount_wh: u64 = request.parts_wh.iter().map(|&(_, amount_wh)| u64::from(amount_wh)).sum();
+        let value = GrantValue { value_minor: (amount_wh * PRICE_MINOR_PER_KWH / 1_000) as i64, repaid_minor: 0 };
+        self.office.sign_top_up(request, &topup_index.to_string(), Some(value), time)?;
+        let update = AccountReader::new(&self.office).build_update(request.key, request.last_record)?;
         self.grants.push(audit::Grant { time, driver, amount_wh, kind: audit::GrantKind::Topup });
         Ok(update)
     }

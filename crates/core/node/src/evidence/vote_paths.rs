@@ -133,7 +133,8 @@ impl VotePaths {
     }
 
     /// Ends each search that has a verdict, and returns the true accusations with their signers. Beyond
-    /// [`MAX_SEARCH_COUNT`], it then ends the oldest search with the fewest blocks.
+    /// [`MAX_SEARCH_COUNT`], it then ends the search with the fewest blocks. The newest is exempt, or stalled searches
+    /// with one block each would keep out every other.
     pub fn take_confirmed(&mut self, replica: &Replica) -> Vec<(ChargerId, Accusation)> {
         let mut confirmed = Vec::new();
         for open in std::mem::take(&mut self.open_searches) {
@@ -150,7 +151,8 @@ impl VotePaths {
         }
         self.open_searches.retain(|open| !self.paths.contains_key(&open.search.pair.signer));
         if self.open_searches.len() > MAX_SEARCH_COUNT
-            && let Some((_, index)) = self.open_searches.iter().map(|open| open.search.blocks.len()).zip(0..).min()
+            && let Some(index) =
+                (0..MAX_SEARCH_COUNT).min_by_key(|&index| self.open_searches[index].search.blocks.len())
         {
             self.open_searches.remove(index);
         }

@@ -49,8 +49,11 @@ impl Offer<'_> {
 
     /// Sends the entries of recently accused logs that the phone lacks, newest first, and moves its tips in `phone`.
     pub(super) fn send_accused_prefixes(&self, sender: &mut Sender, phone: &mut Summary, salt: &Salt, time: i64) {
-        for &id in self.evidence.get_convictions().keys().filter(|&&id| self.evidence.is_recently_accused(id, time)) {
-            if let Some(position) = phone.logs.get_mut(id.to_index()) {
+        for (&id, evidence) in self.evidence.get_convictions() {
+            if AccusationClass::from_evidence(evidence) == Some(AccusationClass::Entry)
+                && self.evidence.is_recently_accused(id, time)
+                && let Some(position) = phone.logs.get_mut(id.to_index())
+            {
                 self.send_prefix(sender, id, position, salt);
             }
         }

@@ -246,7 +246,7 @@ impl Adversary {
     }
 
     fn generate_attestation(&self, input: &mut Unstructured) -> Result<Attestation> {
-        Ok(match input.int_in_range(0..=3)? {
+        Ok(match input.int_in_range(0..=4)? {
             0 => Attestation::Head(self.select_segment(input)?.get_head().clone()),
             1 => Attestation::Receipt(self.generate_receipt(input)?.get_commitment()),
             2 => Attestation::ImpliedVote {
@@ -254,6 +254,11 @@ impl Adversary {
                 log: ChargerId(generate_number(input)?),
                 opening: vec![self.select_claim(input)?.1.hash],
                 path: Path { start_hash: self.select_claim(input)?.1.hash, operations: input.arbitrary()? },
+            },
+            4 => Attestation::ImpliedEcho {
+                statement: input.choose(&self.statements)?.clone(),
+                log: ChargerId(generate_number(input)?),
+                opening: generate_list(input, 4, |input| Ok(self.select_claim(input)?.1.hash))?,
             },
             _ => Attestation::Statement {
                 statement: input.choose(&self.statements)?.clone(),
@@ -265,7 +270,7 @@ impl Adversary {
     }
 
     fn generate_evidence(&self, input: &mut Unstructured) -> Result<Evidence> {
-        Ok(match input.int_in_range(0..=3)? {
+        Ok(match input.int_in_range(0..=4)? {
             0 => {
                 let (shorter, longer) = (self.generate_attestation(input)?, self.generate_attestation(input)?);
                 let segment = self.select_segment(input)?;
@@ -280,6 +285,10 @@ impl Adversary {
             2 => {
                 let (sequence, segment) = (generate_number(input)?, self.encode_segments(input)?);
                 Evidence::Accusation(Accusation::InvalidEntry { sequence, segment })
+            }
+            4 => {
+                let (shorter, longer) = (self.generate_attestation(input)?, self.generate_attestation(input)?);
+                Evidence::Accusation(Accusation::DoubleVote { shorter: shorter.into(), longer: longer.into() })
             }
             _ => {
                 let receipt = self.generate_receipt(input)?;

@@ -6,8 +6,7 @@ use cowbridge_harness::{Cooperative, DRIVER_COUNT, Founding, Machine};
 use cowbridge_ledger::{Account, Authorizations, Violation};
 use cowbridge_node::{ARCHIVE_FILE, SNAPSHOT_FILE};
 use cowbridge_office::FormatActivation;
-use cowbridge_phone::Region;
-use cowbridge_protocol::{ChargerId, Directory, DriverId, Entry, LedgerFormat, Operation, PublicRecord, Record, codec};
+use cowbridge_protocol::{ChargerId, DriverId, Entry, LedgerFormat, Operation, codec};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
 
 use crate::disks::sign_filler_records;
@@ -168,16 +167,7 @@ fn shows_balance(cooperative: &Cooperative, file: &str) -> bool {
 
 /// Returns a cooperative that release 0.4.0 has founded.
 fn found_at_format_3() -> Cooperative {
-    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
-        let mut founding = Founding::new(4);
-        let mut directory = Directory::new(founding.get_directory().get_roster().clone());
-        let office_key = &founding.office_identity.secret_key;
-        let mut activation = Record::sign_founding_records(directory.get_network(), office_key, &[])[0].value.clone();
-        activation.body = codec::encode(&PublicRecord::ActivateFormat { format: LedgerFormat::VERSION_3 });
-        directory.apply_record(&Record::sign(activation, directory.get_network(), office_key).into());
-        (founding.region, founding.network.directory) = (Region::new(directory.clone()), directory);
-        founding
-    });
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(4).with_format(LedgerFormat::VERSION_3));
     Cooperative::new(&FOUNDING)
 }
 

@@ -165,6 +165,23 @@ fn accusation_of_two_claims_convicts_only_if_they_conflict_whichever_blocks_the_
     }
 }
 
+#[test]
+fn stalled_searches_keep_out_no_true_accusation() {
+    let branches = [0, 1, 2, 3, 4, 5].map(|variant| create_branch(FORKING_ORIGIN, variant, 100));
+    let mut machine = Cooperative::new(&FOUNDING).machines.remove(1);
+    let node = machine.charger.get_node_mut();
+    for (index, branch) in branches.iter().enumerate().skip(1) {
+        let is_true = index == branches.len() - 1;
+        let claims = [if is_true { &branches[0] } else { branch }.get_claim(1), branch.get_claim(101)];
+        let [shorter, longer] = [0, 1].map(|it| attest_claim(it as u32, &[(Side::Echoed, claims[it])], Side::Echoed));
+        node.receive_accusation(&Accusation::DoubleVote { shorter, longer }, &mut 1).unwrap();
+        for block in Vec::from_iter(branch.list_blocks()).into_iter().rev().take(if is_true { 2 } else { 1 }) {
+            node.receive_branches(&SegmentWriter::encode_all([block])).unwrap();
+        }
+        assert_eq!(node.get_evidence().contains_key(&ChargerId(0)), is_true, "index={index}");
+    }
+}
+
 /// An honest validator that has echoed one branch and accepted another lists the log as stopped, or singly.
 #[test]
 fn accept_of_a_stopped_or_single_log_is_no_echo() {

@@ -9,11 +9,11 @@ use cowbridge_office::{
     ChargerLifecycle, Destinations, Fleet, FormatActivation, Installation, LedgerKeyChanger, LedgerKeyStatus, Office,
     ValidatorPlanner,
 };
-use cowbridge_phone::{Phone, Region};
+use cowbridge_phone::Phone;
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    Accusation, ChargerId, Directory, DriverId, Evidence, KeyId, KeyPage, LedgerFormat, LedgerKey, MAX_ENTRY_BYTES,
-    Operation, PublicRecord, Receipt, ReceiptTerms, Record, RecordContent, Stream, TopUpRequest, TransferOrder,
+    Accusation, ChargerId, DriverId, Evidence, KeyId, KeyPage, LedgerFormat, LedgerKey, MAX_ENTRY_BYTES, Operation,
+    Receipt, ReceiptTerms, Record, Stream, TopUpRequest, TransferOrder,
 };
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, KeyDelivery, KeyPosition, Message, OrderResult, Summary};
@@ -304,13 +304,7 @@ fn charger_that_gets_only_the_merged_key_reads_entries_under_the_joint_one() {
 
 #[test]
 fn charger_writes_under_no_joint_key_before_format_4_is_active() {
-    let mut founding = Founding::new(7);
-    let (office, record) =
-        (&founding.office_identity, PublicRecord::ActivateFormat { format: LedgerFormat::VERSION_3 });
-    let content = RecordContent::new_public(u32::MAX.into(), &record);
-    let mut directory = Directory::new(founding.get_directory().get_roster().clone());
-    directory.apply_record(&Record::sign(content, &office.network, &office.secret_key).into());
-    (founding.region, founding.network.directory) = (Region::new(directory.clone()), directory);
+    let founding = Founding::new(7).with_format(LedgerFormat::VERSION_3);
     let (mut cooperative, ids) = make_concurrent_changes(Box::leak(founding.into()), LedgerFormat::VERSION_3);
     assert_eq!(get_replica(&cooperative, SELLER).get_write_key(), Some(ids[0]));
     assert!(FormatActivation::new(&mut cooperative.office).activate_format(true, cooperative.time).unwrap());

@@ -9,7 +9,7 @@ use cowbridge_office::{
     AlarmMonitor, ChargerLifecycle, DutyKind, Installation, LedgerKeyChanger, LedgerKeyStatus, LogStarter,
     PlanPublisher, Replacements, ValidatorPlanner, ValidatorSets, ValleyValidators, list_duties,
 };
-use cowbridge_protocol::{ChargerId, ChargerReport, DriverId, Operation, SoftwareVersion, TransferOrder};
+use cowbridge_protocol::{ChargerId, ChargerReport, DriverId, LedgerFormat, Operation, SoftwareVersion, TransferOrder};
 use cowbridge_storage::MemoryDisk;
 
 use crate::automatic_plans::{DAY_S, create_cooperative, plan_validators};
@@ -136,6 +136,21 @@ fn key_change_spares_a_retired_validator_while_a_log_needs_it() {
         retire_charger(&mut cooperative, 6);
         run_days(&mut cooperative, 12, &[0, 2, 3, 4, 5]);
         assert!(list_excluded_chargers(&cooperative).contains(&"charger-3".into()), "has_theft={has_theft}");
+    }
+}
+
+#[test]
+fn spared_validator_delays_the_exclusion_of_another_charger_only_before_format_4() {
+    for (format, expected_names) in [(LedgerFormat::VERSION_3, &[][..]), (LedgerFormat::VERSION_4, &["charger-6"])] {
+        let founding = Box::leak(Founding::new(7).with_format(format).into());
+        let mut cooperative = create_cooperative(founding, QuorumSet::new_flat(3, ChargerId::range(0..4)));
+        run_days(&mut cooperative, 1, &[0, 1, 2, 3]);
+        publish_plan(&mut cooperative, "valley", 3, &[0, 1, 4, 5]);
+        [3, 6].into_iter().for_each(|charger| retire_charger(&mut cooperative, charger));
+        run_days(&mut cooperative, 10, &[0, 1, 3, 4, 5]);
+        assert_eq!(list_excluded_chargers(&cooperative), expected_names, "format={format}");
+        run_days(&mut cooperative, 3, &[2, 0, 3, 4, 5]);
+        assert_eq!(cooperative.machines[0].list_final_payments(ChargerId(2)).len(), 3, "format={format}");
     }
 }
 
