@@ -57,7 +57,7 @@ def test_stall_is_shown_everywhere_and_survives_a_restart(
     expect(page.locator("#voters td:last-child a")).to_have_text(["C2", "C3"])
 
     cooperative.spread_updates()
-    cooperative.wait_for_event("office", "alarm cleared")
+    cooperative.wait_for_event("office", '"alarm cleared","kind":"finality_stalled"')
     assert list_alarm_kinds(cooperative) == ["no_mirror"]
 
 

@@ -20,6 +20,7 @@ pub enum AlarmKind {
     NoUpdates,
     FinalityStalled,
     ValidatorsWeakened,
+    ValidatorsOverdue,
     ToleranceReduced,
     OfficeHeld,
     RestoreUnfinished,
@@ -222,7 +223,7 @@ impl<'a> AlarmMonitor<'a> {
                     status.valley,
                     MAX_SIGNATURE_GAP_S / DAY_S
                 );
-                Alarm { kind: AlarmKind::ValidatorsWeakened, subject: status.valley, message }
+                Alarm { kind: AlarmKind::ValidatorsOverdue, subject: status.valley, message }
             })
         })
     }

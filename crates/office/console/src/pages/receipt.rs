@@ -12,7 +12,7 @@ use cowbridge_treasury::{ChargerRow, Dispute, DisputeError, MemberRow, SessionKe
 use maud::{Markup, html};
 
 use crate::format::{format_age, format_date, format_duration, format_kwh, format_time};
-use crate::forms::{Input, render_hidden_input};
+use crate::forms::render_hidden_input;
 use crate::layout::Page;
 use crate::operations::members::{OPEN_DISPUTE, RESOLVE_DISPUTE};
 use crate::sessions::{MemberHistory, SessionState};
@@ -191,9 +191,10 @@ pub fn render_receipt(view: &View, receipt: &Receipt) -> anyhow::Result<Markup> 
                     "This charger is convicted, and may have given this number to several members. At most one of \
                      them is billed, and any other receipt will never be billed. Whose receipt is it?"
                 }
-                form {
-                    (render_hidden_input(view, "q")?) (Input::new(view, "member", "Member ID"))
-                    .actions { button.primary { "Look up the receipt" } }
+                form.actions {
+                    (render_hidden_input(view, "q")?)
+                    input name="member" aria-label="Member ID" placeholder="Member ID" required;
+                    button.primary { "Look up the receipt" }
                 }
                 (render_facts! { "Charger" => charger_link })
             }

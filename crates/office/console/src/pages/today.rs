@@ -187,7 +187,9 @@ impl TaskList<'_> {
                 AlarmKind::RetirementDelayed => "/proofs",
                 AlarmKind::PaidTwice => "/payouts",
                 AlarmKind::DutyFailed | AlarmKind::NoMirror => "/audit",
-                AlarmKind::ValidatorsWeakened | AlarmKind::ToleranceReduced => "/validators",
+                AlarmKind::ValidatorsWeakened | AlarmKind::ValidatorsOverdue | AlarmKind::ToleranceReduced => {
+                    "/validators"
+                }
                 AlarmKind::DoubtfulHandover | AlarmKind::MisdatedSales => {
                     &crate::widgets::format_charger_url(&alarms[0].subject)
                 }
