@@ -132,13 +132,17 @@ pub const OPEN_DISPUTE: Operation = Operation {
     role: Role::Desk,
     has_preview: false,
     render_form: |view| {
-        let member = get_disputing_member(view, &parse_session_key(view)?)?;
+        let (member, is_holder) = get_disputing_member(view, &parse_session_key(view)?)?;
+        anyhow::ensure!(
+            is_holder,
+            "this charger is convicted, and may have used the number twice; search for the receipt and enter its member"
+        );
         let complaint = Input::new(view, "complaint", "The member's complaint");
         render_session_form(view, html! { input type="hidden" name="member" value=(member); (complaint) })
     },
     run: |view| {
         let session = parse_session_key(view)?;
-        let next_url = format_receipt_url(&session.charger, session.sequence, &get_disputing_member(view, &session)?);
+        let next_url = format_receipt_url(&session.charger, session.sequence, &get_disputing_member(view, &session)?.0);
         view.submit(OpenDispute { session, complaint: view.fields.require_text("complaint")? })?;
         Ok(Outcome::new(next_url, html! { p { "The first page lists the dispute until a treasurer decides it." } }))
     },

@@ -155,21 +155,20 @@ fn identify_holder(view: &View, charger: &ChargerRow, session: Option<&KnownSess
     Ok(if is_owner { Holder::SessionMember } else { Holder::Other(member) })
 }
 
-/// Returns the key of the member who disputes the session, and fails unless that is the session's own.
-pub fn get_disputing_member(view: &View, key: &SessionKey) -> anyhow::Result<String> {
+/// Returns the key of the session's member, and whether the request shows that this member holds the receipt. Fails
+/// if it names another member.
+pub fn get_disputing_member(view: &View, key: &SessionKey) -> anyhow::Result<(String, bool)> {
     let charger = view.query(GetCharger { name: key.charger.clone() })?.row;
     let session = find_session(view, key)?.ok_or_else(|| DisputeError::UnknownSession(key.clone()))?;
-    match identify_holder(view, &charger, Some(&session))? {
-        Holder::SessionMember => Ok(view.query(GetMember { member: format!("#{}", session.driver) })?.format_key()),
-        Holder::Other(member) => bail!(
+    let holder = identify_holder(view, &charger, Some(&session))?;
+    if let Holder::Other(member) = holder {
+        bail!(
             "the session under this number is not that of member={:?}, who is not billed for it and cannot dispute it",
             member.format_key()
-        ),
-        Holder::Unknown => bail!(
-            "charger={:?} is convicted, and may have used this number twice; search for the receipt and enter its member",
-            charger.name
-        ),
+        );
     }
+    let member = view.query(GetMember { member: format!("#{}", session.driver) })?;
+    Ok((member.format_key(), matches!(holder, Holder::SessionMember)))
 }
 
 pub fn render_receipt(view: &View, receipt: &Receipt) -> anyhow::Result<Markup> {
