@@ -83,7 +83,8 @@ def test_marks_payments_that_a_restore_holds(cooperative: Cooperative, page: Pag
     shutil.rmtree(cooperative.directory / "office/treasury")
     cooperative.run_office("restore", "copy")
     log_in(page, cooperative.start_office(), path="member?q=M1")
-    expect_texts(page, "BANK-2 held It waits until the treasurer finishes the restore", selector="#payments")
+    expected = "BANK-2 held It may be from before the restore, and waits for the treasurer"
+    expect_texts(page, expected, selector="#payments")
 
 
 def test_explains_refusals_and_logs_the_technical_text(cooperative: Cooperative, page: Page) -> None:
