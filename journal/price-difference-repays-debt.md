@@ -1,5 +1,7 @@
 # After a restore, a difference in price repaid a later chargeback
 
+Superseded by [No timeout decides a restore](restore-without-timeouts.md), which removes the cause.
+
 **Who found it.** An independent test of the [fix for repayments](restore-repeats-repayment.md), by a model.
 
 **How it showed.** 60.00 had bought 150 kWh at 0.40, and the price was then cut to 0.30 from an earlier time. Forty days after a restore, another payment of 40.00 was charged back, and the member owed 25.00.

@@ -1,5 +1,7 @@
 # A restore on a former machine awaited no grants
 
+Superseded by [No timeout decides a restore](restore-without-timeouts.md), which removes the cause.
+
 **Who found it.** An independent test of restores, by a model.
 
 **How it showed.** The office had run on a second machine for ten days. Restored on the first, which had not rebooted, it credited a payment again.

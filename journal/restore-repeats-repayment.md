@@ -1,5 +1,7 @@
 # A debt was repaid twice after a restore
 
+Superseded by [No timeout decides a restore](restore-without-timeouts.md), which removes the cause.
+
 **Who found it.** Two independent tests of restores, by models.
 
 **How it showed.** A payment of 60.00 had repaid a chargeback of 40.00 and bought 50 kWh. After a restore it was imported before the debt was booked again, its grant took all 60.00, and the member owed 40.00 again. In the opposite order the cooperative lost the amount. The debt of a late sale, which is booked only after `resume`, did the same, and `resume` reported a lost price.

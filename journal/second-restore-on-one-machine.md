@@ -1,5 +1,7 @@
 # A second restore on one machine awaited no grants
 
+Superseded by [No timeout decides a restore](restore-without-timeouts.md), which removes the cause.
+
 **Found by** a model that looked for the cause of `reverted-clock-step.md` elsewhere.
 
 **How it showed.** A restored office delivered a payment of its backup, and was restored from that backup again without a reboot. `resume` released the payment for a second grant.

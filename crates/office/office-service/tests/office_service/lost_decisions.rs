@@ -357,16 +357,38 @@ fn wallet_gets_ten_key_records_in_thirty_days() {
 
 /// Imports a statement with one entry. `details` is the content of its `TxDtls`.
 fn import_entry(cooperative: &Cooperative, id: &str, amount_minor: i64, details: &str) {
+    let statement = format_entry(cooperative, id, amount_minor, details);
+    cooperative.call(ImportBankFile { file: build_file(&statement), mapping: None });
+}
+
+fn format_entry(cooperative: &Cooperative, id: &str, amount_minor: i64, details: &str) -> String {
     let (amount, direction) = (amount_minor.abs() as f64 / 100.0, if amount_minor < 0 { "DBIT" } else { "CRDT" });
     let date = &cooperative.format_dated_payment("")[1..];
-    let statement = format!(
+    format!(
         r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08"><BkToCstmrStmt>
         <GrpHdr><MsgId>{id}</MsgId><CreDtTm>{date}T00:00:00</CreDtTm></GrpHdr>
         <Stmt><Id>{id}</Id><Acct><Id><IBAN>{IBAN}</IBAN></Id></Acct><Ntry><Amt Ccy="CHF">{amount:.2}</Amt>
         <CdtDbtInd>{direction}</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts><BookgDt><Dt>{date}</Dt></BookgDt>
         <AcctSvcrRef>{id}</AcctSvcrRef><NtryDtls><TxDtls>{details}</TxDtls></NtryDtls></Ntry></Stmt></BkToCstmrStmt></Document>"#
-    );
-    cooperative.call(ImportBankFile { file: build_file(&statement), mapping: None });
+    )
+}
+
+#[test]
+fn estimated_booking_date_shows_no_payment_to_be_new() {
+    for (date_element, expected_wh) in [("BookgDt", 10_000), ("ValDt", 0)] {
+        let mut cooperative = create_cooperative();
+        cooperative.try_collect(1, ChargerId(0)).unwrap();
+        cooperative.back_up_office();
+        cooperative.restore_office("office", &["backup"]);
+        collect_by_phone(&mut cooperative, 1);
+        cooperative.advance_time(2 * DAY_S);
+        let details = "<RmtInf><Strd><CdtrRefInf><Ref>RF51M1</Ref></CdtrRefInf></Strd></RmtInf>";
+        let statement = format_entry(&cooperative, "B1", 400, details).replace("BookgDt", date_element);
+        cooperative.call(ImportBankFile { file: build_file(&statement), mapping: None });
+        assert_eq!(collect_by_phone(&mut cooperative, 1).amount_wh, expected_wh, "date_element={date_element}");
+        finish_restore(&cooperative);
+        assert_eq!(collect_by_phone(&mut cooperative, 1).amount_wh, 10_000 - expected_wh);
+    }
 }
 
 #[test]

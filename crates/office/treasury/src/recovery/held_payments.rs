@@ -18,6 +18,8 @@ use crate::{
 /// Selects [`UncollectedRow`]s from `candidates`, which are rows of `uncollected_payments`.
 const FACTS_SQL: &str = "
     SELECT id, reference, coalesce(member_id, '#' || driver) AS member, owner, time, is_dated, amount_minor, amount_wh,
+           coalesce((SELECT NOT max(bank_reports.is_dated) FROM bank_transactions AS entry
+                     JOIN bank_reports ON transaction_id = entry.id WHERE payment_key = match_key), 0) AS is_date_estimated,
            id IN restored_payments AS is_in_backup, id IN released_payments AS is_released,
            EXISTS (SELECT 1 FROM lost_transfers WHERE holder = member_id AND kind = 'refund') AS has_lost_transfer,
            (SELECT record FROM reference_hashes CROSS JOIN grants ON reference_hash = hash
@@ -37,6 +39,8 @@ struct UncollectedRow {
     owner: Option<DriverId>,
     time: i64,
     is_dated: bool,
+    /// Whether no bank file or list has stated its booking date.
+    is_date_estimated: bool,
     amount_minor: i64,
     amount_wh: i64,
     is_in_backup: bool,
@@ -49,7 +53,7 @@ struct UncollectedRow {
 
 impl UncollectedRow {
     fn get_origin(&self) -> PaymentOrigin {
-        match (self.is_in_backup, self.is_dated) {
+        match (self.is_in_backup, self.is_dated && !self.is_date_estimated) {
             (true, _) => PaymentOrigin::Backup,
             (false, true) => PaymentOrigin::Dated { day: self.time.div_euclid(DAY_S) },
             (false, false) => PaymentOrigin::Undated,
