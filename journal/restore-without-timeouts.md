@@ -47,3 +47,13 @@ was lowered by a price difference, and one on day 8 was repaid twice. `PaymentHo
 
 Release 0.4.0 compared every unpaid grant with its member's payments, and hashed every uncollected payment, in each transaction. Now
 each new payment is hashed once, and only the grants with its hash, or of a newly linked member, are compared.
+
+CPU seconds for one command on a loaded 32-core machine, with one held payment per member, and one run each. Release 0.4.0 is a release
+build, and the new code an unoptimized one.
+
+| Held payments | `held-payments` | `resume` | Release a tenth by reference | `release-payments --all` |
+| --- | --- | --- | --- | --- |
+| 10,000, release 0.4.0 | 0.12 | 0.17 | 0.03 | |
+| 10,000 | 0.16 | 0.22 | 0.07 | 0.13 |
+| 100,000, release 0.4.0 | 1.04 | 1.48 | 0.19 | |
+| 100,000 | 1.45 | 1.54 | 0.27 | 0.77 |

@@ -120,3 +120,26 @@ def test_console_releases_all_held_payments(cooperative: Cooperative, lost_file_
     submit_form(page)
     confirm_preview(page, "Released payments 2", "25.00 CHF")
     assert cooperative.run_office("held-payments") == []
+
+
+@pytest.mark.parametrize("action", ["Accept the suggested matches", "Name the payment"])
+def test_console_matches_a_grant_whose_payment_has_another_reference(
+    cooperative: Cooperative, page: Page, action: str
+) -> None:
+    cooperative.run_office("backup", "backup")
+    cooperative.import_payments("reference,member_id,amount\nLOST,M1,7\n")
+    cooperative.create_phone("phone")
+    cooperative.answer_request("phone", "collect", "--member=M1")
+    shutil.rmtree(cooperative.directory / "office/treasury")
+    cooperative.run_office("restore", "backup")
+    cooperative.import_payments("reference,member_id,amount\nRENAMED,M1,7\n")
+    log_in(page, cooperative.start_office(), path="books")
+    follow_links(page, action)
+    if action == "Name the payment":
+        submit_form(page, reference="RENAMED")
+        confirm_preview(page, "It pays for 17.5")
+    else:
+        submit_form(page)
+        confirm_preview(page, "Matched payments 1", "7.00 CHF")
+    assert cooperative.run_office("unmatched-grants") == []
+    assert cooperative.run_office("held-payments") == []
