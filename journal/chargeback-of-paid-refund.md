@@ -1,5 +1,7 @@
 # The next payment does not repay the chargeback of a paid refund
 
+**Superseded** by [a member's position](member-position.md), which fixes this.
+
 **Who found it.** An independent test of the operator's tools, by a model.
 
 **How it showed.** After `refund-payment`, its transfer and `charge-back`, the member's statement shows no debt, and their next payment buys energy in full.

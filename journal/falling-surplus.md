@@ -1,5 +1,7 @@
 # A falling surplus revalued the member's own credit
 
+**Superseded** by [a member's position](member-position.md), which fixes this.
+
 **Who found it.** An independent test of the fixes, by a model.
 
 **How it showed.** The price halved, a late payment was accepted, and then its close arrived. The refund was 59.84 CHF instead of 79.68.

@@ -1,5 +1,7 @@
 # After a replaced phone, a late deposit repays no late advance (open)
 
+**Superseded** by [a member's position](member-position.md), which fixes this.
+
 **Who found it.** A review of the code, by a model.
 
 **How it showed.** A member who had borrowed under a revoked key took an own advance of 30 kWh, and repaid it by a deposit. A retirement overtook both. The accepted advance was forgiven, so the cooperative bore it.

@@ -40,6 +40,6 @@ On release 0.2.0 the new fault run with an allowance (seed 1) left 11 of 17 phon
 
 ## Limits
 
-- Sessions take credit in the order of their finality at the office. Booking in the order of time would mean waiting for a closed road, or changing costs that were billed. So a pending cost can move where credit of two prices is shared, and the app says "about". At one price the order can still move the rounding by one minor unit.
+- [Superseded](member-position.md): sessions took credit in the order of their finality at the office. Booking in the order of time would mean waiting for a closed road, or changing costs that were billed. So a pending cost can move where credit of two prices is shared, and the app says "about". At one price the order can still move the rounding by one minor unit.
 - If a wallet's own order follows another phone's at the same charger before any report, it sees no foreign nonce. The office's next answer corrects it.
 - A wallet counts a payment that an unconvicted charger keeps out of the ledger, and the office cannot.

@@ -1,5 +1,7 @@
 # A price change alters the refund of a disputed advance
 
+**Superseded** by [a member's position](member-position.md), which fixes this.
+
 **Who found it.** An independent test of the fixes, by a model.
 
 **How it showed.** A dispute returned an advance, the price rose from 0.40 to 0.60, and the charger was retired. The member's refund was 4.00 instead of 8.00. Before forgiveness took disputes into account it was 16.00.

@@ -1,5 +1,7 @@
 # The refund of a dispute ignored later sessions
 
+**Superseded** by [a member's position](member-position.md), which fixes this.
+
 **Who found it.** The fix for [forfeits](session-after-forfeit.md), as its limit.
 
 **How it showed.** A closed account's dispute was refunded as the credit that was spent last. Then another session arrived. Depending on the order of gifts and payments, the member got 4.00 too much or too little.

@@ -1,5 +1,7 @@
 # A refund paid a forfeit that a later session had used
 
+**Superseded** by [a member's position](member-position.md), which fixes this.
+
 **Who found it.** An independent test of the fixes, by a model.
 
 **How it showed.** A session arrived after `refund --forfeit`. It was a loss, and `refund` then paid the whole forfeit.

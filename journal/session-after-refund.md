@@ -1,5 +1,7 @@
 # A session that arrived after the refund was a loss
 
+**Superseded** by [a member's position](member-position.md), which fixes this.
+
 **Who found it.** A review of the code, by a model.
 
 **How it showed.** The refund stayed payable in full. If a close then returned energy of an overdraft that was written off, that was refunded too.

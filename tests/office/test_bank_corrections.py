@@ -42,14 +42,22 @@ def test_reversal_cancels_a_repayment(cooperative: Cooperative, command: str, is
         close_account(cooperative)
     else:
         cooperative.run_office(*command.split(), format_id("B1"))
-    if is_written:
+    order_ids = []
+    if is_written and command == "refund":
+        # No charger runs, so no recall becomes final and no payment file takes the refund.
+        [payable] = cooperative.run_office("payables")
+        assert payable["unrecalled_wh"] == 100_000
+        cooperative.run_office("mark-paid", str(payable["id"]), "--reference=ORDER")
+        order_ids = ["ORDER"]
+    elif is_written:
         create_payment_file(cooperative, "refund.xml")
+        order_ids = [row["file_id"] for row in cooperative.run_office("bank", "files")["rows"]]
     assert import_entries(cooperative, format_entry("B2", "-40", details, is_reversal=True)) == {"charged_back": -4_000}
     debt_minor = cooperative.run_office("statement", "M1")["closing"]["debt_minor"]
     expected = ([], 0) if not is_written else ([-4_000], 0) if command == "bank return" else ([], 4_000)
     assert (list_owed_amounts(cooperative), debt_minor) == expected
-    for row in cooperative.run_office("bank", "files")["rows"]:
-        cooperative.run_office("bank", "reject", row["file_id"], "--reason=withdrawn")
+    for order_id in order_ids:
+        cooperative.run_office("bank", "reject", order_id, "--reason=withdrawn")
     assert (list_owed_amounts(cooperative), get_balances(cooperative)) == ([], {})
 
 

@@ -1,7 +1,15 @@
 """The console's operations that the test of a month does not use."""
 
 from bank_files import BOOKING_DATE, PAYER_IBAN, format_reference
-from console_page import confirm_preview, download_result, follow_links, log_in, submit_form, wait_for_result
+from console_page import (
+    confirm_preview,
+    download_result,
+    expect_texts,
+    follow_links,
+    log_in,
+    submit_form,
+    wait_for_result,
+)
 from cooperative import Console, Cooperative
 from playwright.sync_api import Page, expect
 
@@ -38,7 +46,8 @@ def test_invites_members_and_logs_no_code(cooperative: Cooperative, page: Page) 
 
 def test_blocks_closes_and_refunds_an_account(cooperative: Cooperative, page: Page) -> None:
     cooperative.fund_phone()
-    log_in(page, cooperative.start_office(), path="member?q=M1")
+    console = cooperative.start_office()
+    log_in(page, console, path="member?q=M1")
     follow_links(page, "Give credit")
     submit_form(page, energy="2,5", reason="Outage")
     confirm_preview(page, "Cost to the cooperative 1.00 CHF")
@@ -59,6 +68,10 @@ def test_blocks_closes_and_refunds_an_account(cooperative: Cooperative, page: Pa
     submit_form(page, reference="cash")
     confirm_preview(page, "No longer owed 20.00 CHF")
     assert cooperative.run_office("bank", "transfers") == []
+    cooperative.run_office("close-period")
+    page.goto(console.url + "statements/print?period=1&member=M1")
+    lines = ["Account closed, with this credit left 50.000 kWh 20.00 CHF", "Refund of the credit 50.000 kWh 20.00 CHF"]
+    expect_texts(page, *lines, "Refund paid 20.00 CHF", "This account is closed", selector="article")
 
 
 def test_imports_csv_and_settles_unmatched_rows(cooperative: Cooperative, page: Page) -> None:

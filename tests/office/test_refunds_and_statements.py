@@ -34,6 +34,12 @@ def test_refund_goes_to_the_payer_only_if_it_paid_the_unspent_credit(
     cooperative.run_office("block", "M1")
     cooperative.run_office("close-account", "M1", "--waiting-days=0")
     assert cooperative.run_office("refund", "M1")["amount_minor"] == 40
+
+    def is_recall_final() -> bool:
+        cooperative.spread_updates()
+        return "unrecalled_wh" not in cooperative.run_office("payables")[0]
+
+    wait_until(is_recall_final)
     # A payout makes sure that a file is written.
     cooperative.run_office("import-chargers", cooperative.write_file("a.csv", "charger_id,payee\nC0,Inn\n"))
     cooperative.run_office("bank", "set-account", HOST_IBAN, "--payee=Inn")

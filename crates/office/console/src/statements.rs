@@ -171,6 +171,15 @@ fn render_member_statement(statement: &Statement) -> Markup {
             h2 { "Advances forgiven" }
             (render_table(["Date", ">Energy", ">Amount"], rows, ""))
         }
+        @if !statement.account_lines.is_empty() {
+            @let rows = statement.account_lines.iter().map(|line| {
+                let energy = Some(line.energy_wh).filter(|&energy_wh| energy_wh != 0).map(format_kwh);
+                render_cells![format_date(line.time), line.text, energy.unwrap_or_default(), format_amount(line.amount_minor)]
+            });
+            h2 { "Closure, refunds and adjustments" }
+            (render_table(["Date", "", ">Energy", ">Amount"], rows, ""))
+        }
+        @if member.is_closed { p { "This account is closed." } }
         (render_vat_lines(&statement.vat_lines, statement.currency.as_ref()))
         p.note {
             "Sessions are paid from credit. Those of the last days before the close appear on the next statement."

@@ -70,6 +70,20 @@ impl Query for Reconcile {
     }
 }
 
+/// Like [`Reconcile`], but it checks only totals, and so takes no longer in a large period.
+#[derive(Deserialize, Serialize)]
+pub struct SummarizeBooks {
+    pub period: Option<u32>,
+}
+
+impl Query for SummarizeBooks {
+    type Output = Reconciliation;
+
+    fn run(self, treasury: &Treasury, time: i64) -> anyhow::Result<Reconciliation> {
+        Ok(Reconciler::new(treasury).summarize_books(self.period, time)?)
+    }
+}
+
 #[derive(Deserialize, Serialize)]
 pub struct ListStrandedCredit;
 

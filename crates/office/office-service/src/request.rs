@@ -280,6 +280,7 @@ define_actions! {
     Query reports::ListStrandedCredit,
     Query reports::ListUnmatchedGrants,
     Query reports::Reconcile,
+    Query reports::SummarizeBooks,
 
     Command restore::ConfirmDecisions,
     Command restore::ConfirmPayouts,

@@ -15,7 +15,7 @@ use crate::debts::{Debt, LimitedAdvances, Loans, track_loan};
 use crate::late_sales::{
     AcceptedSales, LateDebtChanges, sum_accepted_spending_wh, sum_late_debt_wh, sum_late_spending_wh,
 };
-use crate::{Debts, Office, OfficeError, Replacements};
+use crate::{Debts, Office, OfficeError, PendingLogs, Replacements};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Balance {
@@ -284,6 +284,36 @@ impl<'a> CreditPositions<'a> {
         let excesses_wh =
             members.map(|(&driver, _)| (driver, Debts::new(self.office).assess_debts(driver).excess_grant_wh));
         excesses_wh.filter(|&(_, excess_wh)| excess_wh > 0).collect()
+    }
+
+    /// Returns what each charger has delivered in its final sessions and its accepted late sales.
+    pub fn list_sales_wh(self) -> Vec<(ChargerId, i64)> {
+        let books = &self.office.books;
+        let sum_final_wh = |state: &LogState| {
+            let flows = books.flows.by_charger.get(&state.get_log()).into_iter().flat_map(HashMap::values);
+            let debts_wh = state.get_advances().list_debts().map(|(_, debt_wh)| i64::from(debt_wh));
+            (state.get_log(), flows.map(|flows| flows.outflow.spent_wh).chain(debts_wh).sum::<i64>())
+        };
+        let mut sales_wh = BTreeMap::from_iter(books.states.iter().map(sum_final_wh));
+        for &(driver, charger) in books.accepted_sales.keys() {
+            *sales_wh.entry(charger).or_default() += sum_late_spending_wh(self.office, driver, charger);
+        }
+        sales_wh.into_iter().collect()
+    }
+
+    /// Returns each closed account's credit that a charger can still sell, because no final recall has taken it.
+    pub fn list_unrecalled_credit(self) -> Vec<(DriverId, i64)> {
+        let sum_unrecalled_wh = |driver| {
+            let holdings = self.list_holdings(driver).into_iter();
+            let holdings = holdings.filter(|&(charger, _)| {
+                self.office.node.is_in_good_standing(charger) && !PendingLogs::new(self.office).is_unissued(charger)
+            });
+            let get_debt_wh =
+                |charger: ChargerId| i64::from(self.office.books.states[charger].get_advances().get_debt_wh(driver));
+            holdings.map(|(charger, credit_wh)| (credit_wh - get_debt_wh(charger)).max(0)).sum::<i64>()
+        };
+        let closed = self.office.registry.members.iter().filter(|(_, member)| member.is_closed);
+        closed.map(|(&driver, _)| (driver, sum_unrecalled_wh(driver))).filter(|credit| credit.1 > 0).collect()
     }
 
     /// Returns the chargers at which the driver has credit, as of the last [`crate::Balances::list_balances`].

@@ -1,4 +1,5 @@
-//! Repays advances: from each top-up, from the driver's reserve, and by recalling escrow into that reserve.
+//! Repays advances: from each top-up, from the driver's reserve, and by recalling escrow into that reserve. It also
+//! recalls the escrow of closed accounts, which no charger can sell afterwards.
 //!
 //! Every repayment is a running-total grant to the creditor's escrow. If a close or a transfer has repaid the same debt
 //! meanwhile, the surplus therefore stays the driver's.
@@ -133,7 +134,8 @@ impl<'a> Settlements<'a> {
     /// Repays final debts from reserves, and recalls escrow for those that no top-up has repaid. Call it regularly.
     pub fn settle_advances(&mut self, time: i64) -> Result<SettlementReport, OfficeError> {
         let mut report = SettlementReport::default();
-        if self.office.get_registry()?.allowances.is_empty() {
+        let registry = self.office.get_registry()?;
+        if registry.allowances.is_empty() && registry.members.values().all(|member| !member.is_closed) {
             return Ok(report);
         }
         RecordStatus::new(self.office).require_all_records()?;
@@ -146,6 +148,7 @@ impl<'a> Settlements<'a> {
             (!member.recalls.is_empty() || Debts::new(self.office).has_revoked_loan(driver, member)).then_some(driver)
         }));
         drivers.extend(CreditPositions::new(self.office).list_drivers_at(RESERVE));
+        drivers.extend(CreditPositions::new(self.office).list_unrecalled_credit().into_iter().map(|credit| credit.0));
         self.office.sign_batch(|office| {
             drivers.into_iter().try_for_each(|driver| {
                 Settlements::new(office).forgive_debts(driver, time)?;
@@ -234,7 +237,8 @@ impl<'a> Settlements<'a> {
 
     /// A recall that finds no escrow stays valid, so once no debt needs it, it would take credit that arrives later.
     fn withdraw_recalls(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
-        let sources = self.office.registry.members[&driver].recalls.keys().copied();
+        let member = &self.office.registry.members[&driver];
+        let sources = member.recalls.keys().copied().filter(|_| !member.is_closed);
         let pending = sources.filter(|&charger| self.find_pending_recall(driver, charger).is_some());
         let limits_wh = Vec::from_iter(pending.take(MAX_GRANT_PART_COUNT).map(|charger| (charger, 0)));
         if !limits_wh.is_empty() && Debts::new(self.office).list_debts(driver).iter().all(|it| it.collectible_wh == 0) {
@@ -244,14 +248,14 @@ impl<'a> Settlements<'a> {
         Ok(())
     }
 
-    /// A recall is for debt alone, and adds to the reserve only once its source's entry is final.
+    /// A recall is for a debt or a closure, and adds to the reserve only once its source's entry is final.
     fn recall_escrow(&mut self, driver: DriverId, time: i64, report: &mut SettlementReport) -> Result<(), OfficeError> {
         let (member, debts) = (&self.office.registry.members[&driver], Debts::new(self.office).list_debts(driver));
         let minute = self.count_minutes(time);
         // A blocked account cannot top up.
         let is_due = |debt: &&Debt| member.key.is_none() || minute.abs_diff(debt.minute) >= RECALL_DELAY_MINUTES;
         let due_wh: i64 = debts.iter().filter(is_due).map(|debt| i64::from(debt.collectible_wh)).sum();
-        let mut missing_wh = due_wh - i64::from(self.get_reserve_wh(driver));
+        let mut missing_wh = if member.is_closed { i64::MAX } else { due_wh - i64::from(self.get_reserve_wh(driver)) };
         if missing_wh <= 0 {
             return Ok(());
         }
@@ -261,10 +265,10 @@ impl<'a> Settlements<'a> {
             *credit_wh -= i64::from(state.get_advances().get_debt_wh(driver));
             let is_usable = *credit_wh > 0 && self.office.node.is_in_good_standing(*charger);
             let pending = self.find_pending_recall(driver, *charger).filter(|_| is_usable);
-            if let Some(recall) = pending.filter(|recall| minute.abs_diff(recall.minute) < RECALL_TIMEOUT_MINUTES) {
-                missing_wh -= (*credit_wh).min(recall.limit_wh.into());
-            }
-            is_usable && pending.is_none()
+            let recent = pending.filter(|recall| minute.abs_diff(recall.minute) < RECALL_TIMEOUT_MINUTES);
+            missing_wh -= recent.map_or(0, |recall| (*credit_wh).min(recall.limit_wh.into()));
+            // A charger executes an old recall only at its next sale, so that of a closed account is renewed.
+            is_usable && if member.is_closed { recent.is_none() } else { pending.is_none() }
         });
         sources.sort_by_key(|&(_, credit_wh)| Reverse(credit_wh));
         let take_credit = |(charger, credit_wh): (ChargerId, i64)| {

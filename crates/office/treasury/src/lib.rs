@@ -30,7 +30,7 @@ pub use accounting::payment_import::PaymentImporter;
 pub use accounting::payments::{
     Correction, MakeGoodRow, NewPayment, Payment, Payments, compute_match_key, localize_date,
 };
-pub use accounting::payouts::{Payable, PayableKind, Payout, Payouts};
+pub use accounting::payouts::{Payable, PayableKind, Payout, Payouts, describe_awaited_recall};
 pub use accounting::periods::Periods;
 pub use accounting::positions::Positions;
 pub use accounting::projection::Projections;
@@ -67,6 +67,8 @@ pub use recovery::missing_credit::MissingCredit;
 pub use recovery::phase::{HoldReason, RestorePhase};
 pub use recovery::returned_grants::ReturnedGrants;
 pub use recovery::status::RestoreStatus;
+pub use reports::account_lines::AccountLine;
+use reports::audit::Auditor;
 pub use reports::cdr::{CdrExporter, CdrOperator, CdrSummary};
 pub use reports::member_account::{AccountRevision, MemberAccount, MemberAccounts};
 pub use reports::network::{ChargerRow, LagDay, NetworkReports, Standing, Status, StrandedRow};

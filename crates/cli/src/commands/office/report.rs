@@ -208,6 +208,10 @@ fn describe_statement(statement: &Statement, csv: &CsvOption) -> anyhow::Result<
         let (energy, value) = (format_energy(debt.energy_wh), format_money(Some(debt.value_minor)));
         (debt.time, ["advance forgiven".into(), String::new(), energy, value])
     }));
+    rows.extend(statement.account_lines.iter().map(|line| {
+        let (energy, amount) = (format_energy(line.energy_wh), format_money(Some(line.amount_minor)));
+        (line.time, [line.text.to_lowercase(), String::new(), energy, amount])
+    }));
     // Sessions have whole minutes, so one may seem to precede the payment that funded it.
     rows.sort_by_key(|(time, cells)| time + 59 * i64::from(cells[0].starts_with("session")));
     let rows = rows.into_iter().map(|(time, cells)| [format_time(time)].into_iter().chain(cells).collect()).collect();
@@ -313,9 +317,10 @@ fn describe_payables(client: &Client, csv: &CsvOption) -> anyhow::Result<Output>
         let [payee, subject] = [row.payee.as_ref(), subject].map(|text| text.cloned().unwrap_or_default());
         let (kind, amount) =
             (format!("{:?}", row.kind).to_lowercase(), format_decimal(row.amount_minor, currency.decimal_places));
-        vec![row.id.to_string(), kind, row.period.to_string(), payee, subject, amount]
+        let problem = row.unrecalled_wh.map(cowbridge_treasury::describe_awaited_recall).unwrap_or_default();
+        vec![row.id.to_string(), kind, row.period.to_string(), payee, subject, amount, problem]
     };
-    let columns = &["id", "kind", "period", "payee", "for", "amount"];
+    let columns = &["id", "kind", "period", "payee", "for", "amount", "problem"];
     Ok(Output::new(
         &payables,
         csv.emit_table(&Table { columns, rows: payables.iter().map(describe_payable).collect() })?,

@@ -3,7 +3,7 @@
 use axum::response::{IntoResponse, Response};
 use cowbridge_office_service::ErrorKind;
 use cowbridge_office_service::lookup::{BuildStatements, GetBacklog, GetJournal, ListStatements, ListTariffs};
-use cowbridge_office_service::reports::Reconcile;
+use cowbridge_office_service::reports::SummarizeBooks;
 use cowbridge_office_service::restore::GetPayoutHold;
 use cowbridge_treasury::{Account, AccountBalance, Paged, Reconciliation, StatementSummary, TariffRow, TariffState};
 use maud::{Markup, html};
@@ -31,7 +31,7 @@ fn render_period_select(view: &View, includes_open_period: bool) -> Markup {
 }
 
 pub fn render_books(view: &View) -> anyhow::Result<Page> {
-    let books = view.query(Reconcile { period: view.fields.parse_optional("period")? })?;
+    let books = view.query(SummarizeBooks { period: view.fields.parse_optional("period")? })?;
     let terms = books.opening.list_terms().into_iter().zip(books.closing.list_terms());
     let energy_rows = terms.map(|((name, opening_wh), (_, closing_wh))| {
         render_cells![name, format_kwh(opening_wh), format_kwh(closing_wh - opening_wh), format_kwh(closing_wh)]

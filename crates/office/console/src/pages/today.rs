@@ -3,7 +3,7 @@
 use cowbridge_office::AlarmKind;
 use cowbridge_office_service::bank::{FindBankAccount, PlanTransfers};
 use cowbridge_office_service::lookup::{GetBacklog, ListChargers, ListStoppedChargers};
-use cowbridge_office_service::reports::Reconcile;
+use cowbridge_office_service::reports::SummarizeBooks;
 use cowbridge_office_service::restore::GetRestoreStatus;
 use cowbridge_treasury::banking::AccountHolder;
 use cowbridge_treasury::{Backlog, Caveat, DAY_S, Reconciliation, Standing};
@@ -205,7 +205,7 @@ impl TaskList<'_> {
 }
 
 pub fn render_today(view: &View) -> anyhow::Result<Page> {
-    let (backlog, books) = (view.query(GetBacklog)?, view.query(Reconcile { period: None })?);
+    let (backlog, books) = (view.query(GetBacklog)?, view.query(SummarizeBooks { period: None })?);
     let mut chargers = assess_chargers(view, view.query(ListChargers)?);
     let mut list = TaskList { view, tasks: Vec::new() };
     list.add_setup_tasks(&backlog)?;

@@ -73,6 +73,8 @@ impl Bookkeeper {
             }
             BalanceIndex::new(treasury).store_balance(balance)?;
         }
+        BalanceIndex::new(treasury).store_ledger_sales(CreditPositions::new(office).list_sales_wh())?;
+        BalanceIndex::new(treasury).store_awaited_recalls(CreditPositions::new(office).list_unrecalled_credit())?;
         MissingCredit::new(treasury).store_missing_credit(office, time)?;
         BalanceIndex::new(treasury).store_stranded_credit(Replacements::new(office).list_stranded_credit()?)
     }

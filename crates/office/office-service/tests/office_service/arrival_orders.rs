@@ -27,8 +27,10 @@ fn describe_books(history_seed: u64, order_seed: u64) -> String {
     cooperative.call(SetAutomaticPlans { is_automatic: false });
     let (cap_wh, driver_limit_wh) = (900_000, Some(300_000));
     cooperative.call(SignAllowances { cap_wh, driver_limit_wh, reserve_percent: None, chargers: Vec::new() });
-    // A wallet borrows only against credit elsewhere.
-    cooperative.buy_credit(0, ChargerId(0), "A", "16.00");
+    // A wallet borrows only against credit elsewhere. This covers all sessions, which cross its change of price.
+    cooperative.buy_credit(0, ChargerId(0), "A", "4.00");
+    cooperative.call(build_price(57, 30));
+    cooperative.buy_credit(0, ChargerId(0), "B", "68.40");
     cooperative.spread_updates();
     let (mut sessions, mut chargebacks) = (Vec::new(), Vec::new());
     // The last three chargers sell, and one of them may be cut off.
@@ -38,7 +40,7 @@ fn describe_books(history_seed: u64, order_seed: u64) -> String {
     };
     for step in 1..=STEP_COUNT {
         cooperative.advance_time(start_time + step * STEP_DURATION_S - cooperative.advance_time(0));
-        let (charger, amount_wh) = (history.random_range(3..CHARGER_COUNT), history.random_range(1_000..30_000));
+        let (charger, amount_wh) = (history.random_range(3..CHARGER_COUNT), history.random_range(1_000..12_000));
         let reference = format!("R{step}");
         match history.random_range(0..10) {
             0..2 => {

@@ -2,6 +2,7 @@
 
 use cowbridge_office_service::accounts::{Block, CloseAccount};
 use cowbridge_office_service::allowance::SignAllowances;
+use cowbridge_office_service::bank::{CreatePaymentFile, PlanTransfers, SetBankAccount};
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::imports::{ImportChargers, ImportPayments};
 use cowbridge_office_service::money::*;
@@ -9,9 +10,11 @@ use cowbridge_office_service::prices::SetPrice;
 use cowbridge_office_service::reports::{ListPayables, ListPayouts};
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::*;
+use cowbridge_treasury::banking::{AccountHolder, BankAccount};
 use cowbridge_treasury::{Correction, DAY_S, HostStatements, NetworkReports, Organization, Treasury, VatLine};
 
 use crate::cooperative::{Cooperative, build_file, build_price};
+use crate::simulated_bank::format_iban;
 
 #[test]
 fn energy_keeps_its_price_and_a_sale_keeps_the_payout_rate_of_its_time() {
@@ -214,4 +217,68 @@ fn advance_beyond_all_credit_is_repaid_by_the_next_payment() {
     assert_eq!(cooperative.get_balances_minor([Overdrafts, PrepaidCredit, Losses]), [0, -200, 0]);
     // The 6 kWh cost what was paid for them, as if the payment had come first.
     assert_eq!(cooperative.get_statement(0, None).vat_lines[0].gross_minor, 400 + 300);
+}
+
+#[test]
+fn refund_is_paid_only_once_its_recall_is_final() {
+    let mut cooperative = Cooperative::new(1);
+    let organization = Organization { name: "Cooperative".into(), address: "Road".into(), vat_number: None };
+    cooperative.call(SetOrganization { organization });
+    for (number, holder) in [AccountHolder::Cooperative, AccountHolder::Member("M0".into())].into_iter().enumerate() {
+        let account = BankAccount { iban: format_iban(number), ..Default::default() };
+        cooperative.call(SetBankAccount { holder, account });
+    }
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    cooperative.try_top_up(0, &[(ChargerId(0), 10_000), (ChargerId(5), 40_000)], "A").unwrap();
+    cooperative.spread_updates();
+    // C5 sells behind a closed road.
+    cooperative.charge_car(0, 5, 30_000);
+    cooperative.call(Block { member: "M0".into() });
+    cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 0 });
+    cooperative.call(RefundAccount { member: "M0".into(), is_forfeited: false });
+    let plan_refund = |cooperative: &Cooperative| {
+        let transfer = cooperative.call(PlanTransfers).remove(0);
+        (transfer.amount_minor, transfer.unrecalled_wh, transfer.is_payable())
+    };
+    assert_eq!(plan_refund(&cooperative), (2_000, Some(50_000), false));
+    (0..2).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+    assert_eq!(plan_refund(&cooperative), (2_000, Some(40_000), false));
+    assert!(cooperative.try_call(CreatePaymentFile { execution_date: None }).is_err());
+    (0..2).for_each(|_| _ = cooperative.spread_updates());
+    assert_eq!(plan_refund(&cooperative), (800, None, true));
+    assert_eq!(cooperative.call(CreatePaymentFile { execution_date: None }).total_minor, 800);
+    assert_eq!(cooperative.get_balances_minor([RefundsOwed, Losses]), [0, 0]);
+}
+
+#[test]
+fn statement_lists_an_adjustment_the_closure_and_the_refund() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, ChargerId(0), "A", "20.00");
+    cooperative.call(build_price(60, 30));
+    cooperative.buy_credit(0, ChargerId(0), "B", "30.00");
+    let sequence = cooperative.start_session(0, 0, 50_000);
+    cooperative.charge_car(0, 0, 10_000);
+    cooperative.spread_updates();
+    cooperative.call(ClosePeriod::default());
+    // The closed period has billed the second session at 0.60, and the first gives back the credit at 0.40.
+    cooperative.close_session(0, sequence, 0);
+    cooperative.spread_updates();
+    cooperative.call(Block { member: "M0".into() });
+    cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 0 });
+    cooperative.call(RefundAccount { member: "M0".into(), is_forfeited: false });
+    let refunds = cooperative.call(ListPayables).into_iter().filter(|payable| payable.member_id.is_some());
+    cooperative.call(MarkPaid { ids: refunds.map(|payable| payable.id).collect(), reference: "ORDER".into() });
+    cooperative.call(ClosePeriod::default());
+    let [first, lines] = [1, 2].map(|period| cooperative.get_statement(0, Some(period)).account_lines);
+    let expected = [
+        ("Adjustment of the credit's value for earlier sessions", 0, 200),
+        ("Account closed, with this credit left", 90_000, 4_600),
+        ("Refund of the credit", 90_000, 4_600),
+        ("Refund paid", 0, 4_600),
+    ];
+    assert!(first.is_empty());
+    assert_eq!(
+        Vec::from_iter(lines.iter().map(|line| (line.text.as_str(), line.energy_wh, line.amount_minor))),
+        expected
+    );
 }

@@ -332,6 +332,7 @@ fn second_import_takes_the_earnings_of_the_last_former_host_only() {
 fn first_price_counts_the_sessions_of_a_former_host_once() {
     let mut cooperative = Cooperative::new(1);
     execute_sql(&cooperative, "DELETE FROM tariffs");
+    execute_sql(&cooperative, "DELETE FROM entered_rows");
     set_host(&cooperative, "Dairy");
     cooperative.try_collect(0, ChargerId(5)).unwrap();
     cooperative.try_top_up(0, &[(ChargerId(5), 100_000)], "A").unwrap();

@@ -9,6 +9,7 @@ mod charger_pages;
 mod clerk_histories;
 mod compensations;
 mod cooperative;
+mod damaged_tables;
 mod delivery;
 mod enrolment;
 mod forgiveness;

@@ -23,7 +23,7 @@ fn first_price_values_an_earlier_chargeback() {
     for is_priced_first in [true, false] {
         let mut cooperative = Cooperative::new(1);
         let database = rusqlite::Connection::open(cooperative.get_directory().get_database_path()).unwrap();
-        database.execute_batch("DELETE FROM tariffs").unwrap();
+        database.execute_batch("DELETE FROM tariffs; DELETE FROM entered_rows").unwrap();
         cooperative.try_collect(0, ChargerId(5)).unwrap();
         cooperative.try_top_up(0, &[(ChargerId(5), 100_000)], "A").unwrap();
         if is_priced_first {

@@ -9,8 +9,8 @@ use crate::accounting::position_inputs::InputReader;
 use crate::accounting::positions::compute_unsettled_minor;
 use crate::accounting::sales::SupplyDigest;
 use crate::{
-    Account, ForgivenDebts, Grants, Journal, Members, NetworkReports, Payments, Payouts, Positions, Prices, Result,
-    Treasury,
+    Account, Auditor, ForgivenDebts, Grants, Journal, Members, NetworkReports, Payments, Payouts, Positions, Prices,
+    Result, Treasury,
 };
 
 #[derive(Clone, Copy)]
@@ -29,7 +29,7 @@ impl<'a> OpeningBalances<'a> {
             "WITH missing AS MATERIALIZED (
                  SELECT period, iif(period IN open_period, period, 0) AS target FROM all_periods
                  WHERE NOT EXISTS (SELECT 1 FROM driver_totals WHERE period IN (all_periods.period, target)))
-             INSERT INTO driver_totals SELECT target, driver, sum(energy_wh), 0, 0 FROM (
+             INSERT INTO driver_totals SELECT target, driver, sum(energy_wh), 0, 0, 0 FROM (
                  SELECT target, driver, paid_wh - iif(close_period = period, returned_wh, 0) AS energy_wh
                  FROM missing CROSS JOIN sessions USING (period)
                  UNION ALL SELECT target, driver, -returned_wh FROM missing CROSS JOIN sessions
@@ -62,6 +62,7 @@ impl<'a> OpeningBalances<'a> {
             Grants::new(self.treasury).credit_unmatched_grant(grant, time)?;
         }
         self.book_closed_sessions(time)?;
+        Auditor::new(self.treasury).store_baseline()?;
         Payouts::new(self.treasury).accrue_payouts(time)?;
         ForgivenDebts::new(self.treasury).book_forgiven_debts(time)?;
         Positions::new(self.treasury).update_positions(time)
@@ -116,6 +117,7 @@ impl<'a> OpeningBalances<'a> {
     /// adjustment in the open period, and the booked sessions keep their costs.
     pub fn convert_positions(self) -> Result<()> {
         self.complete_driver_totals()?;
+        Auditor::new(self.treasury).store_baseline()?;
         let (reader, positions) = (InputReader::new(self.treasury)?, Positions::new(self.treasury));
         let time = NetworkReports::new(self.treasury).get_status()?.refresh_time.unwrap_or(0);
         let sql = "SELECT key, coalesce(credit_minor, 0), coalesce(written_off_minor, 0), coalesce(overdraft_minor, 0),

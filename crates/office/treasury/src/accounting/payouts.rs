@@ -10,6 +10,7 @@ use crate::accounting::payments::Payment;
 use crate::accounting::withholdings::Withholdings;
 use crate::{
     Account, ChargerIndex, Correction, Currency, DAY_S, Journal, Periods, Prices, Result, Treasury, TreasuryError,
+    format_decimal,
 };
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -48,6 +49,14 @@ pub struct Payable {
     pub member_id: Option<String>,
     pub reference: Option<String>,
     pub amount_minor: i64,
+    /// For the refund of a closed account: its credit at chargers whose recall is not final. No payment file has it yet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unrecalled_wh: Option<i64>,
+}
+
+/// Returns why a refund with `unrecalled_wh` waits.
+pub fn describe_awaited_recall(unrecalled_wh: i64) -> String {
+    format!("chargers have not confirmed yet that {} kWh of the credit are unspent", format_decimal(unrecalled_wh, 3))
 }
 
 pub(crate) const PAYOUT_COLUMNS_SQL: &str = "SELECT name AS charger, payee, session_count, sold_wh, correction_minor,
@@ -56,7 +65,9 @@ pub(crate) const PAYOUT_COLUMNS_SQL: &str = "SELECT name AS charger, payee, sess
 /// A charger that had no payee at the close gets the one that is imported later.
 pub(super) const PAYABLES_SQL: &str =
     "SELECT id, kind, period, name AS charger, coalesce(payables.payee, sites.payee) AS payee,
-    member_id, reference, amount_minor
+    member_id, reference, amount_minor,
+    (SELECT energy_wh FROM members JOIN awaited_recalls USING (driver)
+     WHERE member_id = payables.member_id AND coalesce(reference LIKE 'dispute %', 1)) AS unrecalled_wh
     FROM payables LEFT JOIN chargers USING (charger) LEFT JOIN sites USING (name)";
 
 /// Identifies money that goes back to a member or a payer.

@@ -208,14 +208,18 @@ impl<'a> InputReader<'a> {
             };
             forgiven_wh = usage.forgiven_wh;
         }
-        let rows = self.list_booked_refunds(owner)?;
+        // Few members have either, and the full queries cost as much as the rest of a position.
+        let sql = "SELECT EXISTS (SELECT 1 FROM payables WHERE member_id = ?1 OR member_id = '#' || ?2),
+                          EXISTS (SELECT 1 FROM disputes WHERE driver = ?2)";
+        let (has_refunds, has_disputes) = self.treasury.query_row(sql, (&owner.member_id, owner.driver))?;
+        let rows = if has_refunds { self.list_booked_refunds(owner)? } else { Vec::new() };
+        let disputes = if has_disputes { self.list_granted_disputes(owner.driver)? } else { Vec::new() };
         let find_refund = |repayment: Repayment| {
             let row = rows.iter().find(|row| row.0 == repayment.reference);
             let (amount_minor, unpaid_minor) = row.map_or((0, 0), |row| (row.1, row.2));
             BookedRefund { repayment, amount_minor, paid_minor: amount_minor - unpaid_minor.max(0) }
         };
-        let (refunded, returned): (Vec<_>, Vec<_>) =
-            self.list_granted_disputes(owner.driver)?.into_iter().partition(|dispute| dispute.is_refunded);
+        let (refunded, returned): (Vec<_>, Vec<_>) = disputes.into_iter().partition(|dispute| dispute.is_refunded);
         inputs.returned_wh = returned.iter().map(|dispute| dispute.energy_wh).sum();
         let mut refunds = Vec::new();
         for GrantedDispute { owner: key, reference, decision_time, energy_wh, .. } in refunded {

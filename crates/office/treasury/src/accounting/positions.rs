@@ -134,6 +134,12 @@ impl<'a> Positions<'a> {
     /// moves back if the bank rejects the refund's transfer, or if the reversal is undone. Returns what has moved.
     pub(super) fn reclaim_refunds(self, owner: &MemberRow, time: i64) -> Result<i64> {
         let mut moved_minor = 0;
+        if !self
+            .treasury
+            .query_row::<bool>("SELECT EXISTS (SELECT 1 FROM payables WHERE member_id = ?)", [&owner.member_id])?
+        {
+            return Ok(0);
+        }
         let sql = "SELECT member_id, reference, reclaimed_minor,
                           iif(amount_minor = reclaimed_minor, max(0, reclaimed_minor - unpaid_minor), 0)
                    FROM (SELECT member_id, reference, sum(amount_minor) AS amount_minor,
@@ -174,8 +180,9 @@ impl<'a> Positions<'a> {
         Position { lots, overdraft, receivable_minor, terms, .. }: Position,
         digest: Option<SupplyDigest>,
     ) -> Result<()> {
-        let keys = (&owner.member_id, owner.driver);
-        self.treasury.execute("DELETE FROM receivables WHERE member IN (?1, '#' || ?2)", keys)?;
+        for key in owner.member_id.clone().into_iter().chain(owner.driver.map(|driver| format!("#{driver}"))) {
+            self.treasury.execute("DELETE FROM receivables WHERE member = ?", [key])?;
+        }
         if receivable_minor != 0 {
             self.treasury.execute("INSERT INTO receivables VALUES (?, ?)", (owner.format_key(), receivable_minor))?;
         }

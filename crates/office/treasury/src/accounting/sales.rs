@@ -72,18 +72,35 @@ impl SupplyDigest {
     }
 }
 
+/// A prime.
+pub(crate) const CHECKSUM_MODULUS: i64 = (1 << 31) - 1;
+const CHECKSUM_BASE: i64 = 950_706_376;
+
 #[derive(Clone, Copy, Default, PartialEq)]
-struct SalesTotal {
-    delivered_wh: i64,
-    cost_minor: i64,
-    vat_minor: i64,
+pub(crate) struct SalesTotal {
+    pub delivered_wh: i64,
+    pub cost_minor: i64,
+    pub vat_minor: i64,
+    /// A weighted sum of the three amounts. Each session has its own weight, so moving an amount between two changes it.
+    pub checksum: i64,
 }
 
 impl SalesTotal {
-    fn add_change(&mut self, delivered_wh: i64, cost_minor: i64, vat_minor: i64) {
+    fn add_amounts(&mut self, [delivered_wh, cost_minor, vat_minor]: [i64; 3]) {
         self.delivered_wh += delivered_wh;
         self.cost_minor += cost_minor;
         self.vat_minor += vat_minor;
+    }
+
+    /// `amounts` are the changes of the session's energy, cost and VAT.
+    pub fn add_session(&mut self, session: &Session, amounts: [i64; 3]) {
+        let combine = |numbers: &[i64]| {
+            numbers.iter().fold(0, |sum, number| (sum * CHECKSUM_BASE + number).rem_euclid(CHECKSUM_MODULUS))
+        };
+        let &Session { charger, sequence, start_time, tariff, .. } = session;
+        let weight = combine(&[charger.0.into(), sequence.into(), start_time, tariff.into()]);
+        self.checksum = (self.checksum + weight * combine(&amounts)) % CHECKSUM_MODULUS;
+        self.add_amounts(amounts);
     }
 }
 
@@ -100,12 +117,13 @@ impl<'a> Batch<'a> {
 
     fn add_driver_total(&mut self, driver: DriverId, change: SalesTotal) -> Result<()> {
         if change != SalesTotal::default() {
-            let SalesTotal { delivered_wh, cost_minor, vat_minor } = change;
-            self.total.add_change(delivered_wh, cost_minor, vat_minor);
+            let SalesTotal { delivered_wh, cost_minor, vat_minor, checksum } = change;
+            self.total.add_amounts([delivered_wh, cost_minor, vat_minor]);
             self.treasury.execute(
-                "INSERT INTO driver_totals VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE
-                 SET delivered_wh = delivered_wh + ?3, cost_minor = cost_minor + ?4, vat_minor = vat_minor + ?5",
-                (self.reader.period, driver, delivered_wh, cost_minor, vat_minor),
+                "INSERT INTO driver_totals VALUES (?1, ?2, ?3, ?4, ?5, ?6) ON CONFLICT DO UPDATE
+                 SET delivered_wh = delivered_wh + ?3, cost_minor = cost_minor + ?4, vat_minor = vat_minor + ?5,
+                     checksum = checksum + ?6",
+                (self.reader.period, driver, delivered_wh, cost_minor, vat_minor, checksum),
             )?;
         }
         Ok(())
@@ -119,21 +137,22 @@ impl<'a> Batch<'a> {
         let sql = "SELECT period, vat_minor, lots FROM sessions WHERE charger = ? AND sequence = ?";
         let (period, vat_minor, json): (u32, i64, Option<String>) =
             self.treasury.query_row(sql, (charger, sequence))?;
-        let mut change = SalesTotal { delivered_wh: -i64::from(returned_wh.unwrap_or(0)), ..SalesTotal::default() };
-        let mut price_minor_per_kwh = None;
+        let (mut returned_minor, mut returned_vat_minor, mut price_minor_per_kwh) = (0, 0, None);
         if period < self.reader.period {
             let mut returned: Lots = serde_json::from_str(json.as_deref().unwrap_or_default())?;
             let spent = returned.take_oldest(session.compute_delivered_wh());
             let tariff = self.reader.tariffs.get_by_id(session.tariff);
-            change.cost_minor = -returned.sum_value_minor();
-            change.vat_minor = (tariff.compute_vat_minor(spent.sum_value_minor()) - vat_minor).min(0);
+            returned_minor = returned.sum_value_minor();
+            returned_vat_minor = (vat_minor - tariff.compute_vat_minor(spent.sum_value_minor())).max(0);
             price_minor_per_kwh = spent.compute_price();
         }
         self.treasury.execute(
             "UPDATE sessions SET (returned_wh, duration_minutes, close_period, returned_minor, returned_vat_minor,
                                   closed_price_minor_per_kwh, lots) = (?, ?, ?, ?, ?, ?, NULL) WHERE charger = ? AND sequence = ?",
-            (returned_wh, duration_minutes, self.reader.period, -change.cost_minor, -change.vat_minor, price_minor_per_kwh, charger, sequence),
+            (returned_wh, duration_minutes, self.reader.period, returned_minor, returned_vat_minor, price_minor_per_kwh, charger, sequence),
         )?;
+        let mut change = SalesTotal::default();
+        change.add_session(session, [-i64::from(returned_wh.unwrap_or(0)), -returned_minor, -returned_vat_minor]);
         self.add_driver_total(driver, change)?;
         Ok(if period < self.reader.period { i64::MIN } else { session.start_time })
     }
@@ -176,12 +195,12 @@ impl<'a> Batch<'a> {
             let Valuation { price_minor_per_kwh: price, cost_minor, vat_minor, ref lots } = valuation;
             match index.checked_sub(new_sessions.len()).map(|index| &stored[index].valuation) {
                 None => {
-                    change.add_change(session.compute_delivered_wh(), cost_minor, vat_minor);
+                    change.add_session(session, [session.compute_delivered_wh(), cost_minor, vat_minor]);
                     valuations[index] = valuation;
                 }
                 Some(old) if *old == valuation => {}
                 Some(old) => {
-                    change.add_change(0, cost_minor - old.cost_minor, vat_minor - old.vat_minor);
+                    change.add_session(session, [0, cost_minor - old.cost_minor, vat_minor - old.vat_minor]);
                     self.treasury.execute(
                         "UPDATE sessions SET (price_minor_per_kwh, cost_minor, vat_minor, lots, returned_minor,
                              returned_vat_minor, closed_price_minor_per_kwh) = (?, ?, ?, ?, 0, 0, NULL)
@@ -244,7 +263,7 @@ impl<'a> Batch<'a> {
     }
 
     pub fn post_totals(self, time: i64) -> Result<()> {
-        let SalesTotal { delivered_wh, cost_minor, vat_minor } = self.total;
+        let SalesTotal { delivered_wh, cost_minor, vat_minor, .. } = self.total;
         let entry = Journal::new(self.treasury).begin_entry("sessions", time);
         entry.clone().with_energy(delivered_wh).post(Account::PrepaidCredit, Account::Revenue, cost_minor)?;
         entry.post(Account::Revenue, Account::Vat, vat_minor)

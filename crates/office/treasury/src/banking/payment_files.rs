@@ -45,12 +45,17 @@ pub struct PlannedTransfer {
     pub payable_ids: Vec<i64>,
     /// A debit that waits for a clerk, and may have taken back the money that this would repay.
     pub blocking_debit_id: Option<String>,
+    /// See [`Payable::unrecalled_wh`].
+    pub unrecalled_wh: Option<i64>,
 }
 
 impl PlannedTransfer {
     /// Other transfers stay owed, and are added to the payee's next one.
     pub fn is_payable(&self) -> bool {
-        self.account.is_some() && self.amount_minor > 0 && self.blocking_debit_id.is_none()
+        self.account.is_some()
+            && self.amount_minor > 0
+            && self.blocking_debit_id.is_none()
+            && self.unrecalled_wh.is_none()
     }
 
     /// Returns why it is not payable, or why the bank may reject it.
@@ -59,6 +64,7 @@ impl PlannedTransfer {
             _ if self.amount_minor < 0 => Some("the payee owes this amount".into()),
             (None, _) => Some("it has no bank account".into()),
             (_, Some(id)) => Some(format!("the unmatched debit {id} may have taken this money back")),
+            _ if self.unrecalled_wh.is_some() => self.unrecalled_wh.map(crate::describe_awaited_recall),
             (Some(account), _) => {
                 account.town.is_none().then(|| "its account has no town, which banks may require".into())
             }
@@ -222,6 +228,7 @@ impl<'a> PaymentFiles<'a> {
             transfers.push(PlannedTransfer {
                 account: self.find_account(&destination)?,
                 blocking_debit_id,
+                unrecalled_wh: payables.iter().find_map(|payable| payable.unrecalled_wh),
                 destination,
                 amount_minor: payables.iter().map(|payable| payable.amount_minor).sum(),
                 text: texts.join(", "),

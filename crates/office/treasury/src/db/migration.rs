@@ -135,6 +135,35 @@ mod tests {
             (NULL, 1, 0, 'top-up', 'uncollected_credit', 'prepaid_credit', 4000, 100000, 'M0', 'record 2'),
             (NULL, 1, 0, 'charged back', 'chargebacks', 'cash', 4000, 0, 'M0', 'D2');"#;
 
+    /// M0 has bought 50 kWh and used 75 kWh, of which 25 kWh are forgiven. The refunded dispute of those has lapsed.
+    const LAPSED_DISPUTE_ROWS_SQL: &str = r#"
+        INSERT INTO members (member_id, name, driver) VALUES ('M0', 'Name', 0);
+        INSERT INTO balances (driver, granted_wh, forgiven_wh) VALUES (0, 50000, 25000);
+        INSERT INTO chargers (charger, name, valley, standing, held_length, final_length) VALUES (0, 'C0', 'V', 'retired', 1, 1);
+        INSERT INTO tariffs VALUES (1, 'CHF', 2, 40, 30, NULL, 0, 0, 0);
+        INSERT INTO journal VALUES (NULL, 1, 0, 'payment', 'cash', 'revenue', 2000, 50000, 'M0', 'D');
+        INSERT INTO grants VALUES (1, 0, 50000, NULL, 'top-up', 1, 1, NULL);
+        INSERT INTO payments VALUES
+            (1, 'desk', 'D', 'D', NULL, 'M0', NULL, 0, 0, 2000, 2000, 50000, NULL, 1, 1, 1, NULL, NULL, 0),
+            (2, 'make_good', 'G', 'G', NULL, 'M0', NULL, 9, 0, 0, 1000, 25000, 'True', 1, NULL, NULL, 'refunded', 1, 9);
+        INSERT INTO sessions VALUES (0, 0, 0, 0, 75000, 1, 1, 0, 1, 1, 40, 3000, 0, 0, 0, NULL, NULL);
+        INSERT INTO driver_totals VALUES (1, 0, 75000, 3000, 0);
+        INSERT INTO disputes VALUES ('C0', 0, 0, 0, 'No energy', 'True', 25000, 2, 75000, 25000);
+        INSERT INTO forgiven_debts VALUES (1, 0, 1, 0, 25000, 1000);
+        INSERT INTO disputed_forgiveness VALUES (0, 25000);"#;
+
+    #[test]
+    fn migration_refunds_no_dispute_that_has_lapsed() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, schema) = (directory.path().join("treasury"), [VERSION_2_FILES, VERSION_3_FILES, VERSION_4_FILES]);
+        let sql =
+            format!("BEGIN; {} {LAPSED_DISPUTE_ROWS_SQL} PRAGMA user_version = 4; COMMIT", schema.concat().concat());
+        rusqlite::Connection::open(&path).unwrap().execute_batch(&sql).unwrap();
+        let treasury = Treasury::open(&path).unwrap();
+        let sql = "SELECT (SELECT count(*) FROM payables), (SELECT count(*) FROM receivables), credit_wh FROM credit";
+        assert_eq!(treasury.query_row::<(u32, u32, i64)>(sql, []).unwrap(), (0, 0, 0));
+    }
+
     #[test]
     fn migration_books_only_the_chargeback_that_preceded_the_first_price() {
         for (version, later_files) in [(2, &[][..]), (3, VERSION_3_FILES)] {

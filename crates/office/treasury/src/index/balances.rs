@@ -63,6 +63,19 @@ impl<'a> BalanceIndex<'a> {
         Ok(())
     }
 
+    /// `sales_wh` is what each charger has delivered.
+    pub fn store_ledger_sales(self, sales_wh: Vec<(ChargerId, i64)>) -> Result<()> {
+        let sql = "INSERT INTO ledger_sales VALUES (?1, ?2) ON CONFLICT DO UPDATE SET delivered_wh = ?2 WHERE delivered_wh != ?2";
+        sales_wh.into_iter().try_for_each(|row| self.treasury.execute(sql, row).map(drop))
+    }
+
+    /// `credits_wh` is each closed account's credit that chargers can still sell.
+    pub fn store_awaited_recalls(self, credits_wh: Vec<(DriverId, i64)>) -> Result<()> {
+        self.treasury.execute("DELETE FROM awaited_recalls", [])?;
+        let sql = "INSERT INTO awaited_recalls VALUES (?, ?)";
+        credits_wh.into_iter().try_for_each(|row| self.treasury.execute(sql, row).map(drop))
+    }
+
     /// Returns the last assessment of each driver's credit at a stopped log.
     pub fn list_doubts_wh(self) -> Result<Vec<((DriverId, ChargerId), i64)>> {
         let rows = self.treasury.query_rows("SELECT driver, charger, in_doubt_wh FROM stranded_credit", [])?;

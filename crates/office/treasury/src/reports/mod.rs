@@ -1,5 +1,7 @@
 //! What is read from the database alone, in any process and without the office.
 
+pub(crate) mod account_lines;
+pub(crate) mod audit;
 pub(crate) mod cdr;
 pub(crate) mod member_account;
 pub(crate) mod network;

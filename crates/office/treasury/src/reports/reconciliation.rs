@@ -7,7 +7,9 @@ use cowbridge_protocol::DriverId;
 use serde::{Deserialize, Serialize};
 
 use crate::banking::{BalanceDifference, BankBalances};
-use crate::{Account, AccountBalance, Currency, DAY_S, Journal, MissingCredit, Periods, Prices, Result, Treasury};
+use crate::{
+    Account, AccountBalance, Auditor, Currency, DAY_S, Journal, MissingCredit, Periods, Prices, Result, Treasury,
+};
 
 /// An entry takes about three days to become final at the office.
 const MAX_LEDGER_AGE_DAYS: i64 = 7;
@@ -106,6 +108,13 @@ pub enum Discrepancy {
     DriverBalance { driver_count: u32, driver: DriverId, booked_wh: i64, ledger_wh: i64 },
     #[error("account {} has journal_minor={journal_minor}, but subledger_minor={subledger_minor}", account.get_name())]
     Account { account: Account, journal_minor: i64, subledger_minor: i64 },
+    #[error(
+        "for {charger_count} chargers, the energy that is paid out differs from the ledger; \
+         charger={charger:?} has booked_wh={booked_wh}, but ledger_wh={ledger_wh}"
+    )]
+    ChargerSales { charger_count: u32, charger: String, booked_wh: i64, ledger_wh: i64 },
+    #[error("table {table} differs from {basis} in row_count={row_count}, first at {first_key}; restore the treasury")]
+    DamagedRows { table: String, basis: String, row_count: u32, first_key: String },
     #[error(transparent)]
     BankBalance(BalanceDifference),
 }
@@ -137,8 +146,21 @@ impl<'a> Reconciler<'a> {
         Self { treasury }
     }
 
-    /// The result for a closed period never changes. It was checked when it was closed.
+    /// Like [`Self::summarize_books`]. If that finds nothing, it reads every row of the open period.
     pub fn reconcile(self, period: Option<u32>, time: i64) -> Result<Reconciliation> {
+        self.treasury.read_atomically(|| {
+            let mut books = self.summarize_books(period, time)?;
+            if books.close_time.is_none() && books.discrepancies.is_empty() {
+                books.discrepancies = Auditor::new(self.treasury).check_rows()?;
+                books.is_balanced &= books.discrepancies.is_empty();
+            }
+            Ok(books)
+        })
+    }
+
+    /// Checks only totals, and so is fast enough for a page. The result for a closed period never changes. It was
+    /// checked when it was closed.
+    pub fn summarize_books(self, period: Option<u32>, time: i64) -> Result<Reconciliation> {
         self.treasury.read_atomically(|| {
             let period = Periods::new(self.treasury).resolve_period(period)?;
             let find_totals =
@@ -181,6 +203,7 @@ impl<'a> Reconciler<'a> {
         }
         let (sold_wh, spent_wh) = (books.sold_wh, books.closing.spent_wh - books.opening.spent_wh);
         discrepancies.extend((sold_wh != spent_wh).then_some(Discrepancy::Sales { sold_wh, spent_wh }));
+        discrepancies.extend(Auditor::new(self.treasury).check_payouts()?);
         if books.currency.is_none() {
             return Ok(discrepancies);
         }

@@ -6,9 +6,10 @@ use cowbridge_protocol::{DriverId, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::payments::INSTANT_SQL;
+use crate::reports::account_lines::list_account_lines;
 use crate::{
-    Currency, ForgivenDebt, ForgivenDebts, HostStatements, MemberRow, Members, Organization, Periods, Prices, Result,
-    Status, Totals, Treasury, TreasuryError,
+    AccountLine, Currency, ForgivenDebt, ForgivenDebts, HostStatements, MemberRow, Members, Organization, Periods,
+    Prices, Result, Status, Totals, Treasury, TreasuryError,
 };
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -107,6 +108,8 @@ pub struct Statement {
     pub grants: Vec<GrantRow>,
     pub sessions: Vec<SessionRow>,
     pub forgiven_debts: Vec<ForgivenDebt>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub account_lines: Vec<AccountLine>,
     pub vat_lines: Vec<VatLine>,
 }
 
@@ -200,6 +203,7 @@ impl<'a> Statements<'a> {
                      WHERE period BETWEEN ? AND ? AND driver = ? ORDER BY record",
                     (first, last, member.driver),
                 )?,
+                account_lines: list_account_lines(self.treasury, &member, (first, last))?,
                 vat_lines: sum_vat_lines(&sessions),
                 sessions,
                 member,

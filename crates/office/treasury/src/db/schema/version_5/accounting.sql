@@ -22,6 +22,23 @@ FROM journal WHERE kind = 'surplus grant' GROUP BY reference;
 ALTER TABLE surplus_credit ADD COLUMN upgraded_lots TEXT NOT NULL DEFAULT '[]';
 UPDATE surplus_credit SET upgraded_lots = lots;
 
+-- A refunded dispute of a forgiven advance used to lapse. It is now surplus credit, which the next refresh prices.
+CREATE TABLE v4_lapses AS
+SELECT *, (energy_wh * price + 500) / 1000 AS value_minor FROM (
+    SELECT driver, (SELECT price_minor_per_kwh FROM tariffs WHERE id = 1) AS price, (SELECT period FROM open_period) AS period,
+           min(energy_wh, (SELECT sum(lapsed_wh) FROM disputes WHERE driver = disputed.driver),
+               (SELECT sum(energy_wh) FROM forgiven_debts WHERE driver = disputed.driver)) AS energy_wh
+    FROM disputed_forgiveness AS disputed)
+WHERE energy_wh > 0 AND price NOT NULL;
+INSERT INTO excess_forgiveness SELECT driver, period, energy_wh FROM v4_lapses;
+INSERT INTO forgiven_debts
+SELECT NULL, driver, period, (SELECT coalesce(refresh_time, 0) FROM status), -energy_wh, -value_minor FROM v4_lapses;
+INSERT OR IGNORE INTO surplus_credit (driver, lots) SELECT driver, '[]' FROM v4_lapses;
+UPDATE surplus_credit SET lots = json_insert(lots, '$[#]', json_object(
+    'energy_wh', energy_wh, 'value_minor', value_minor, 'price_minor_per_kwh', price, 'is_gift', json('false')))
+FROM v4_lapses WHERE v4_lapses.driver = surplus_credit.driver;
+DROP TABLE v4_lapses;
+
 -- The treasurer's decision on the credit of a closed account. Earlier versions have only its journal entries, and none
 -- if the account had no credit.
 CREATE TABLE settlements (driver INTEGER PRIMARY KEY, is_forfeited INTEGER NOT NULL) STRICT;
@@ -112,3 +129,69 @@ CREATE TRIGGER mark_new_refund AFTER INSERT ON payables WHEN NEW.kind = 'refund'
 BEGIN INSERT INTO member_changes VALUES (NEW.member_id, NULL); END;
 CREATE TRIGGER mark_refund AFTER UPDATE ON payables WHEN NEW.kind = 'refund'
 BEGIN INSERT INTO member_changes VALUES (NEW.member_id, NULL); END;
+
+-- What each charger has delivered according to the final ledger and the accepted late sales. Each refresh stores it
+-- anew from the office's own books, which share no sum with `charger_totals`.
+CREATE TABLE ledger_sales (charger INTEGER PRIMARY KEY, delivered_wh INTEGER NOT NULL) STRICT;
+-- The credit of a closed account at chargers whose recall is not final. A sale there can still lower its refund.
+CREATE TABLE awaited_recalls (driver INTEGER PRIMARY KEY, energy_wh INTEGER NOT NULL) STRICT;
+
+-- Of the period's sessions of the driver: see `SalesTotal`.
+ALTER TABLE driver_totals ADD COLUMN checksum INTEGER NOT NULL DEFAULT 0;
+-- The part of `charger_totals` without a session at its tariff. Version 1 paid a host for an advance when it was repaid.
+CREATE TABLE unmatched_sales (
+    period INTEGER NOT NULL, charger INTEGER NOT NULL, tariff INTEGER NOT NULL, energy_wh INTEGER NOT NULL,
+    PRIMARY KEY (period, charger, tariff)
+) STRICT, WITHOUT ROWID;
+
+-- The amounts that no other table implies, and that are never updated. `entered_rows` has a copy of each. A scheduled
+-- tariff can still inherit another VAT rate, until a sale uses it.
+CREATE VIEW current_rows AS
+SELECT 'tariffs' AS source, json_array(id, price_minor_per_kwh, payout_minor_per_kwh) AS fields FROM tariffs
+UNION ALL SELECT 'tariffs', json_array(id, vat_basis_points) FROM tariffs WHERE id IN (SELECT tariff FROM charger_totals)
+UNION ALL SELECT 'payout_corrections', json_array(reference, charger, amount_minor) FROM payout_corrections
+UNION ALL SELECT 'payout_releases', json_array(period, charger, amount_minor, is_forfeited) FROM payout_releases
+UNION ALL SELECT 'former_host_earnings', json_array(period, charger, tariff, sold_wh, correction_minor, released_minor)
+FROM former_host_earnings
+UNION ALL SELECT 'payables', json_array(id, charger, member_id, amount_minor) FROM payables;
+CREATE TABLE entered_rows (source TEXT NOT NULL, fields TEXT NOT NULL) STRICT;
+INSERT INTO entered_rows SELECT * FROM current_rows;
+CREATE INDEX entered_rows_by_fields ON entered_rows (source, fields);
+
+CREATE TRIGGER copy_tariff AFTER INSERT ON tariffs BEGIN
+    INSERT INTO entered_rows VALUES ('tariffs', json_array(NEW.id, NEW.price_minor_per_kwh, NEW.payout_minor_per_kwh));
+    INSERT INTO entered_rows SELECT 'tariffs', json_array(NEW.id, NEW.vat_basis_points)
+    WHERE NEW.id IN (SELECT tariff FROM charger_totals);
+END;
+CREATE TRIGGER copy_vat_rate AFTER INSERT ON charger_totals BEGIN
+    INSERT INTO entered_rows SELECT 'tariffs', text
+    FROM (SELECT json_array(id, vat_basis_points) AS text FROM tariffs WHERE id = NEW.tariff)
+    WHERE NOT EXISTS (SELECT 1 FROM entered_rows WHERE source = 'tariffs' AND fields = text);
+END;
+CREATE TRIGGER copy_correction AFTER INSERT ON payout_corrections BEGIN
+    INSERT INTO entered_rows VALUES ('payout_corrections', json_array(NEW.reference, NEW.charger, NEW.amount_minor));
+END;
+CREATE TRIGGER copy_release AFTER INSERT ON payout_releases BEGIN
+    INSERT INTO entered_rows
+    VALUES ('payout_releases', json_array(NEW.period, NEW.charger, NEW.amount_minor, NEW.is_forfeited));
+END;
+CREATE TRIGGER copy_earning AFTER INSERT ON former_host_earnings BEGIN
+    INSERT INTO entered_rows VALUES ('former_host_earnings',
+        json_array(NEW.period, NEW.charger, NEW.tariff, NEW.sold_wh, NEW.correction_minor, NEW.released_minor));
+END;
+CREATE TRIGGER delete_earning_copy AFTER DELETE ON former_host_earnings BEGIN
+    DELETE FROM entered_rows WHERE rowid = (SELECT rowid FROM entered_rows WHERE source = 'former_host_earnings' AND fields =
+        json_array(OLD.period, OLD.charger, OLD.tariff, OLD.sold_wh, OLD.correction_minor, OLD.released_minor));
+END;
+CREATE TRIGGER copy_payable AFTER INSERT ON payables BEGIN
+    INSERT INTO entered_rows VALUES ('payables', json_array(NEW.id, NEW.charger, NEW.member_id, NEW.amount_minor));
+END;
+
+-- The journal entries that can be lines of a member's statement.
+CREATE TABLE member_entries (member TEXT NOT NULL, entry INTEGER NOT NULL, PRIMARY KEY (member, entry)) STRICT, WITHOUT ROWID;
+CREATE TRIGGER index_member_entry AFTER INSERT ON journal
+WHEN NEW.party NOT NULL AND NEW.kind IN ('closure', 'write-off', 'refund', 'forfeit', 'debt offset', 'paid out',
+                                         'transfer rejected', 'debt written off', 'surplus credit', 'adjustment')
+BEGIN INSERT INTO member_entries VALUES (NEW.party, NEW.entry); END;
+INSERT INTO member_entries SELECT party, entry FROM journal
+WHERE period IN open_period AND party NOT NULL AND kind IN ('refund', 'paid out', 'transfer rejected');

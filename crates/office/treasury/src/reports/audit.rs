@@ -1,0 +1,169 @@
+//! Finds damage to the tables from which payouts and statements are computed, even if it leaves all totals equal.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cowbridge_protocol::{ChargerId, DriverId};
+
+use crate::accounting::position::compute_position;
+use crate::accounting::position_inputs::InputReader;
+use crate::accounting::positions::compute_unsettled_minor;
+use crate::accounting::sales::{CHECKSUM_MODULUS, SalesTotal, Session};
+use crate::{Discrepancy, Members, Positions, Result, Treasury};
+
+/// What the open period books of each session: its payment, or only its close.
+const OPEN_SESSIONS_SQL: &str = "
+    SELECT charger, sequence, driver, start_time, tariff, 1, paid_wh - coalesce(returned_wh, 0), cost_minor - returned_minor,
+           vat_minor - returned_vat_minor FROM sessions WHERE period IN open_period
+    UNION ALL SELECT charger, sequence, driver, start_time, tariff, 0, -returned_wh, -returned_minor, -returned_vat_minor
+    FROM sessions WHERE close_period IN open_period AND close_period > period";
+
+/// The sums of the open period's rows of `sessions`.
+#[derive(Default)]
+struct SessionSums {
+    drivers: BTreeMap<DriverId, SalesTotal>,
+    /// The number of sessions and their energy, per charger and tariff.
+    chargers: BTreeMap<(ChargerId, u32), (i64, i64)>,
+}
+
+/// Returns the keys whose values differ. A missing value is the default.
+fn list_different_keys<K: Copy + Ord, V: Copy + Default + PartialEq>(maps: [&BTreeMap<K, V>; 2]) -> Vec<K> {
+    let keys = BTreeSet::from_iter(maps.iter().flat_map(|map| map.keys().copied()));
+    let get_value = |map: &BTreeMap<K, V>, key: &K| map.get(key).copied().unwrap_or_default();
+    keys.into_iter().filter(|key| get_value(maps[0], key) != get_value(maps[1], key)).collect()
+}
+
+fn describe_damage(table: &str, basis: &str, keys: Vec<String>) -> Option<Discrepancy> {
+    let (table, basis, row_count) = (table.into(), basis.into(), keys.len() as u32);
+    keys.into_iter().next().map(|first_key| Discrepancy::DamagedRows { table, basis, row_count, first_key })
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Auditor<'a> {
+    treasury: &'a Treasury,
+}
+
+impl<'a> Auditor<'a> {
+    pub fn new(treasury: &'a Treasury) -> Self {
+        Self { treasury }
+    }
+
+    /// Compares each charger's sales with the ledger, and each rate and payable with what was entered. It reads no session.
+    pub fn check_payouts(self) -> Result<Vec<Discrepancy>> {
+        let sql = "SELECT name, coalesce(booked_wh, 0), delivered_wh FROM ledger_sales JOIN chargers USING (charger)
+                   LEFT JOIN (SELECT charger, sum(delivered_wh) AS booked_wh FROM charger_totals GROUP BY charger) USING (charger)
+                   WHERE coalesce(booked_wh, 0) != delivered_wh ORDER BY name";
+        let rows: Vec<(String, i64, i64)> = self.treasury.query_rows(sql, [])?;
+        let charger_count = rows.len() as u32;
+        let describe_sales = |(charger, booked_wh, ledger_wh)| Discrepancy::ChargerSales {
+            charger_count,
+            charger,
+            booked_wh,
+            ledger_wh,
+        };
+        let mut discrepancies = Vec::from_iter(rows.into_iter().next().map(describe_sales));
+        let sql = "SELECT source, json_group_array('row=' || fields) FROM (
+                       SELECT source, fields FROM (SELECT *, 1 AS sign FROM entered_rows UNION ALL SELECT *, -1 FROM current_rows)
+                       GROUP BY source, fields HAVING sum(sign) != 0)
+                   GROUP BY source";
+        for (table, json) in self.treasury.query_rows::<(String, String)>(sql, [])? {
+            discrepancies.extend(describe_damage(&table, "what was entered", serde_json::from_str(&json)?));
+        }
+        Ok(discrepancies)
+    }
+
+    fn sum_sessions(self) -> Result<SessionSums> {
+        let mut sums = SessionSums::default();
+        self.treasury.visit_rows(OPEN_SESSIONS_SQL, [], |row: (_, _, _, _, _, i64, i64, i64, i64)| {
+            let (charger, sequence, driver, start_time, tariff, session_count, energy_wh, cost_minor, vat_minor) = row;
+            let (paid_wh, returned_wh, duration_minutes) = Default::default();
+            let session =
+                Session { charger, sequence, driver, start_time, paid_wh, tariff, returned_wh, duration_minutes };
+            sums.drivers.entry(driver).or_default().add_session(&session, [energy_wh, cost_minor, vat_minor]);
+            let total = sums.chargers.entry((charger, tariff)).or_default();
+            *total = (total.0 + session_count, total.1 + energy_wh);
+            Ok(())
+        })?;
+        Ok(sums)
+    }
+
+    fn load_charger_totals(self) -> Result<BTreeMap<(ChargerId, u32), (i64, i64)>> {
+        let sql = "SELECT charger, tariff, session_count, delivered_wh - coalesce(energy_wh, 0)
+                   FROM charger_totals LEFT JOIN unmatched_sales USING (period, charger, tariff) WHERE period IN open_period";
+        let rows = self.treasury.query_rows(sql, [])?.into_iter();
+        Ok(rows.map(|(charger, tariff, count, energy_wh)| ((charger, tariff), (count, energy_wh))).collect())
+    }
+
+    /// Takes the open period's sessions as they are, after a migration or the first tariff.
+    pub fn store_baseline(self) -> Result<()> {
+        self.treasury.execute("DELETE FROM unmatched_sales WHERE period IN open_period", [])?;
+        let sums = self.sum_sessions()?;
+        for (driver, total) in sums.drivers {
+            let sql = "UPDATE driver_totals SET checksum = ? WHERE period IN open_period AND driver = ?";
+            self.treasury.execute(sql, (total.checksum, driver))?;
+        }
+        for ((charger, tariff), (_, energy_wh)) in self.load_charger_totals()? {
+            let unmatched_wh = energy_wh - sums.chargers.get(&(charger, tariff)).map_or(0, |total| total.1);
+            let sql = "INSERT INTO unmatched_sales SELECT period, ?1, ?2, ?3 FROM open_period WHERE ?3 != 0";
+            self.treasury.execute(sql, (charger, tariff, unmatched_wh))?;
+        }
+        Ok(())
+    }
+
+    /// Reads every session and payment of the open period, and computes every member's position again.
+    pub fn check_rows(self) -> Result<Vec<Discrepancy>> {
+        let sums = self.sum_sessions()?;
+        let sql = "SELECT driver, delivered_wh, cost_minor, vat_minor, checksum % ? FROM driver_totals WHERE period IN open_period";
+        let build_total = |(driver, delivered_wh, cost_minor, vat_minor, checksum)| {
+            (driver, SalesTotal { delivered_wh, cost_minor, vat_minor, checksum })
+        };
+        let totals = self.treasury.query_rows(sql, [CHECKSUM_MODULUS])?.into_iter().map(build_total).collect();
+        let drivers = list_different_keys([&sums.drivers, &totals]).into_iter().map(|it| format!("driver={it}"));
+        let chargers = list_different_keys([&sums.chargers, &self.load_charger_totals()?]).into_iter();
+        let chargers = chargers.map(|(charger, tariff)| format!("charger={charger}, tariff={tariff}"));
+        let sql = "SELECT 'reference=' || reference FROM (
+                       SELECT reference, sum(amount_minor) AS amount_minor FROM payments
+                       WHERE period IN open_period AND kind IN ('bank', 'desk') GROUP BY reference HAVING count(void_kind) = 0)
+                   JOIN (SELECT reference, sum(amount_minor) AS posted_minor FROM journal
+                         WHERE period IN open_period AND kind = 'payment' AND credit IN ('uncollected_credit', 'chargebacks')
+                         GROUP BY reference) USING (reference)
+                   WHERE amount_minor != posted_minor";
+        let discrepancies = [
+            describe_damage("sessions", "driver_totals", drivers.collect()),
+            describe_damage("charger_totals", "sessions", chargers.collect()),
+            describe_damage("payments", "the journal", self.treasury.query_rows(sql, [])?),
+            describe_damage("credit", "the members' positions", self.list_different_members()?),
+        ];
+        Ok(discrepancies.into_iter().flatten().collect())
+    }
+
+    fn list_different_members(self) -> Result<Vec<String>> {
+        let (reader, mut keys) = (InputReader::new(self.treasury)?, Vec::new());
+        let sql =
+            "SELECT coalesce(member_id, '#' || driver), coalesce(credit_minor, 0), coalesce(written_off_minor, 0),
+                          coalesce(overdraft_minor, 0)
+                   FROM (SELECT member_id, driver FROM balances LEFT JOIN members USING (driver)
+                         UNION SELECT member_id, driver FROM receivables JOIN members ON member_id = member)
+                   LEFT JOIN credit USING (driver)";
+        self.treasury.visit_rows(
+            sql,
+            [],
+            |(key, credit_minor, written_off_minor, overdraft_minor): (String, _, _, _)| {
+                let (owner, positions) = (Members::new(self.treasury).get_member(&key)?, Positions::new(self.treasury));
+                let (inputs, refunds) = reader.read_inputs(&owner)?;
+                let (position, stored) = (compute_position(&inputs), positions.load_position(owner.driver)?);
+                let sums_minor = (
+                    position.lots.sum_value_minor(),
+                    compute_unsettled_minor(&position.terms),
+                    position.overdraft.sum_value_minor(),
+                );
+                let is_equal = sums_minor == (credit_minor, written_off_minor, overdraft_minor)
+                    && (position.lots, position.terms) == (stored.lots, stored.terms)
+                    && position.receivable_minor == positions.load_receivable_minor(&owner)?
+                    && refunds.iter().map(|refund| refund.amount_minor).eq(position.refunds_minor);
+                keys.extend((!is_equal).then(|| format!("member={key}")));
+                Ok(())
+            },
+        )?;
+        Ok(keys)
+    }
+}
