@@ -61,6 +61,7 @@ test("credit that the office holds in doubt is not shown as being replaced", asy
 });
 
 test("credit that the member owes after a restore of the office is explained", async ({ context, driver }) => {
+  await driver.joinWithCredit();
   // `lost_grants.rs` in `crates/office/office-service` tests the office's amounts.
   await context.route("**/api/v1/account", async (route) => {
     const json = await (await route.fetch()).json();
@@ -68,7 +69,7 @@ test("credit that the member owes after a restore of the office is explained", a
     json.account.owedCredits = [{ time: 1_798_761_600, amountWh: 10_000, valueMinor: 400 }];
     await route.fulfill({ json });
   });
-  await driver.joinWithCredit();
+  await driver.page.reload();
   await driver.openRoute("/top-up");
   await driver.expectText("10 kWh credited without a payment");
   await expect(driver.page.getByLabel("Debts")).toContainText("Credit without a payment");
