@@ -46,4 +46,4 @@ A wrong guess: that a dispute's own session precedes the decision on it. A migra
 
 - A payment buys its energy, and a make-good gets its value, when it is entered. Both are inputs, so a chargeback that is entered first makes the same payment buy less.
 - Forgiveness counts after all sessions of its period. If the member has credit of several prices, a later session of that period can be billed at the next lot's price, and an adjustment returns the difference.
-- The app projects a pending session after the booked ones. If it started before them, across a change of price, its cost can differ although the sum is right.
+- The app projects a pending session after the booked ones. If it started before them, across a change of price, its cost is shown as an estimate.
