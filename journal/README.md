@@ -14,6 +14,7 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [How fast an accusation spreads](accusations.md)
 - [Bounding a flood without a clock](write-budget.md)
 - [One party's fault must stay its own](isolation.md)
+- [Certificates: the rules, and their model](certificates.md)
 
 ## Validators
 
@@ -41,6 +42,7 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [Office records in runs](record-runs.md)
 - [A format that can grow](format-growth.md)
 - [Changing the ledger key](ledger-key.md)
+- [Values and payees in office records](record-values.md)
 
 ## Credit
 
@@ -52,6 +54,7 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [Sizing rescue allowances](allowance-plan.md)
 - [Letting the office settle advances](settling-advances.md)
 - [One definition of a balance, a debt and a cost](one-balance.md)
+- [Credit moves only when and where the driver expects it](credit-moves-as-expected.md)
 
 ## The charger
 
@@ -68,6 +71,10 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [A charger's CPU time and memory in release 0.3.0](charger-cpu-and-memory.md)
 - [Holding a station to a prepaid amount](station-control.md)
 - [Billing from a meter that cannot be trusted](metering.md)
+- [A log's entries, accounts and votes](log-parts.md)
+- [A long pending log caused a snapshot at every commit](pending-entries-and-snapshots.md)
+- [Encrypting the snapshot](snapshot-encryption.md)
+- [Doubt about a station ends the session, at the cooperative's cost](station-doubt.md)
 
 ## The office
 
@@ -85,6 +92,13 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [Record identity after a restore](record-epochs.md)
 - [Charger indexes, names and keys across copies of the office](charger-indexes.md)
 - [Decisions that a restore loses](lost-decisions.md)
+- [A member's position is a pure function](member-position.md)
+- [A treasurer confirms each CSV format](bank-confirmed-formats.md)
+- [A host's tenure is a range of log positions](host-tenures.md)
+- [An abandoned successor holds no credit](abandoned-successors.md)
+- [No timeout decides a restore](restore-without-timeouts.md)
+- [Encrypted backups that no command changes](encrypted-backups.md)
+- [The mirror holds the booked ledger](ledger-in-the-mirror.md)
 
 ## The app
 
@@ -92,6 +106,7 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [The app's link on a real network](app-link.md)
 - [What the app says about sessions and credit](app-promises.md)
 - [Changing the account on a phone](phone-recovery.md)
+- [A change of key needs a recovery code](recovery-code.md)
 
 ## Testing
 
@@ -112,6 +127,7 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [Cluster runs of release 0.1.0 and its predecessors](cluster-runs-0.1.0.md)
 - [What broke at full size](scale.md)
 - [The large runs of release 0.3.0](release-runs.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 
 ## Bugs
 
@@ -178,12 +194,12 @@ One file each: who found it, its cause, the fix and its cost.
 - [A split batch was credited again](bank-split-batches.md)
 - [Standing orders in payment lists](bank-standing-orders.md)
 - [A row marked "To be paid" was credited](bank-status-phrases.md)
-- [One reason code decided a whole pain.002](bank-status-reports.md)
+- [All status reports on a transfer count together](bank-status-reports.md)
 - [One letter hid a column of credits and debits](bank-stray-letter.md)
 - [A truncated export credited a part of an amount](bank-truncated-exports.md)
 - [A two-digit year under `%Y`](bank-two-digit-years.md)
 - [Unpaid rows and refunds in a list were credited](bank-unconfirmed-rows.md)
-- [An unlisted payment method in a column `paid` refuses a valid file (open)](bank-unknown-paid-word.md)
+- [An unlisted payment method in a column `paid` refuses a valid file](bank-unknown-paid-word.md)
 - [One negative amount hid unsigned debits](bank-unsigned-debits.md)
 - [A row that 0.2.0 had dated in UTC was credited again](bank-utc-dates-of-0-2-0.md)
 - [Files with only paid rows were refused](bank-valid-files-refused.md)
@@ -304,11 +320,11 @@ One file each: who found it, its cause, the fix and its cost.
 - [An orderly retirement billed the last session in full](last-session-before-retirement.md)
 - [A late network address uninstalled a release for good](late-address-fallback.md)
 - [A late close of an advance became the driver's own credit](late-advances-and-repayments.md)
-- [A lost chargeback that is repeated after 7 days is repaid twice (open)](late-chargeback-repaid-twice.md)
+- [A lost chargeback that is repeated after 7 days is repaid twice](late-chargeback-repaid-twice.md)
 - [A late close of a final payment needed a dispute](late-close-without-sale.md)
 - [Late credit at a sealed log waits for retired ratifiers](late-credit-at-sealed-log.md)
 - [After a theft, no late deposit repaid an advance](late-deposit-after-theft.md)
-- [After a replaced phone, a late deposit repays no late advance (open)](late-deposit-and-late-advance.md)
+- [After a replaced phone, a late deposit repays no late advance](late-deposit-and-late-advance.md)
 - [A late deposit repaid no advance without a late sale](late-deposit-without-sale.md)
 - [A block undid the repayment of a late deposit](late-repayment-after-block.md)
 - [A late sale was booked without the close before it](late-sale-after-close.md)
@@ -359,13 +375,13 @@ One file each: who found it, its cause, the fix and its cost.
 - [Old records and idle logs never reached a charger](old-data.md)
 - [A restored phone got no receipts beyond 65,536 entries](old-receipts.md)
 - [A restored or upgraded office planned with dead chargers](old-signatures-revive-dead-chargers.md)
-- [One unanswered request for a sample ends the checks of the station's clock (open)](one-timeout-ends-sample-requests.md)
+- [One unanswered request for a sample ends the checks of the station's clock](one-timeout-ends-sample-requests.md)
 - [One damaged frame held the only copy of a sale](only-journal-frame.md)
 - [A transfer moved twice across a change of key](order-executed-under-two-keys.md)
 - [Another connector's messages got a slow car stopped](other-connector-after-outage.md)
 - [Restarts kept authorizations from the validators](overdue-after-restarts.md)
 - [Credit that had not arrived was "Ready to use"](overdue-credit-shown-as-ready.md)
-- [After a lock-out, a request reuses the nonce of an executed, overdue one (open)](overdue-order-before-lock-out.md)
+- [After a lock-out, a request reuses the nonce of an executed, overdue one](overdue-order-before-lock-out.md)
 - [A poll that overlapped a purchase made its retry pay twice](overlapping-poll-paid-twice.md)
 - [A payment with the reference of an owed grant was never credited](owed-grant-blocks-reference.md)
 - [A car that paused across an outage got no more power](paused-car-after-outage.md)
@@ -377,7 +393,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Wrong readings that look plausible](plausible-wrong-readings.md)
 - [A price change alters the refund of a disputed advance](price-change-after-dispute.md)
 - [After a restore, a difference in price repaid a later chargeback](price-difference-repays-debt.md)
-- [After a restore, a difference in price repays later surplus credit (open)](price-difference-repays-surplus.md)
+- [After a restore, a difference in price repays later surplus credit](price-difference-repays-surplus.md)
 - [A replaced first price still valued payments](price-replaced-first.md)
 - [A profile that is counted from its receipt did not bound the loss](profile-counted-from-receipt.md)
 - [The profile cut the power early if the transaction began at plug-in](profile-origin.md)
@@ -431,7 +447,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A retirement overtook a sale behind a closure of 96 days](retirement-behind-closure.md)
 - [Retirements removed validators that a log still needed](retirement-removes-needed-validator.md)
 - [Two orderly retirements waited for each other](retirements-wait-for-each-other.md)
-- [A top-up is refused if the only usual charger is retiring (open)](retiring-usual-charger-blocks-top-up.md)
+- [A top-up is refused if the only usual charger is retiring](retiring-usual-charger-blocks-top-up.md)
 - [A returned grant changed closed statements](returned-grant-in-closed-period.md)
 - [A reused transaction ID with the same start reading was taken for a replay](reused-id-with-equal-reading.md)
 - [A reused transaction ID charged for free](reused-transaction-id.md)
@@ -445,7 +461,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [The refund of a dispute ignored later sessions](session-after-dispute-refund.md)
 - [A refund paid a forfeit that a later session had used](session-after-forfeit.md)
 - [A session that arrived after the refund was a loss](session-after-refund.md)
-- [A session that precedes its payment's import costs the current price (open)](session-before-matched-payment.md)
+- [A session that precedes its payment's import costs the current price](session-before-matched-payment.md)
 - [A late close kept the price of the whole payment](session-late-close-price.md)
 - [A purchase repeated only one of two lost stops](several-lost-stops.md)
 - [Two phones that move the same credit](shared-key-conflicts.md)

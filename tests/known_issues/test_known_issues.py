@@ -72,7 +72,7 @@ def run_case(environment: dict[str, str], row: str) -> None:
 # pytest reports a test without parameters as skipped.
 if ROWS:
 
-    @pytest.mark.xfail(strict=True, raises=BugReproducedError, reason="a known issue in README.md")
+    @pytest.mark.xfail(strict=True, raises=BugReproducedError, reason="listed in docs/known-issues.md")
     @pytest.mark.parametrize("row", ROWS)
     def test_known_issue(environment: dict[str, str], row: str) -> None:
         run_case(environment, row)
