@@ -36,7 +36,7 @@ Release 0.4.0 kept a mutable state per driver, with ten fields, and each event c
 
 The first run of the 374 service tests failed four: two expected a loss that is now a session's cost, one was an expected failure that passed, and one waited for a second `refund`. `books_are_the_same_in_every_order_of_arrival` books each random history in four orders, and passes on 5,000 seeds.
 
-The code of 0.4.0 wrote the books of 168 test scenarios, which were then migrated. 164 had equal accounts, and two differed by a fixed bug. In two, a dispute that had lapsed was payable until the first refresh, so the migration now converts it.
+The code of 0.4.0 wrote the books of 337 test scenarios, which were then migrated. 335 had equal accounts, and two differed by a fixed bug. An earlier run showed that a dispute that had lapsed was payable until the first refresh, so the migration now converts it.
 
 One month of `full_year` in the development profile, once each at a load average near 100: booking two half-months took 57 and 34 s against 37 and 47 s before. `reconcile` took 16 s against 0.3 s, and the close 19 s against 1.4 s, because both now read 3.6 million sessions.
 
