@@ -55,6 +55,10 @@ class CentralProcess:
         self.start(report_timeout_s)
         station.connect()
 
+    def read_peak_memory_bytes(self) -> int:
+        status = Path(f"/proc/{self.process.pid}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0]) * 1024
+
     def read_log(self) -> str:
         return (self.directory / "log").read_text()
 

@@ -66,16 +66,19 @@ class Station:
         self._responses: queue.Queue[Any] = queue.Queue()
         self._used_tags: set[str] = set()
 
-    def connect(self) -> None:
-        """Open a new connection. An earlier one stays open."""
+    def open_connection(self) -> ClientConnection:
         station_id = unquote(self.url.rsplit("/", 1)[1])
         credentials = base64.b64encode(f"{station_id}:{self.password}".encode()).decode()
-        self.connection = connect(
+        return connect(
             self.url,
             subprotocols=[Subprotocol(f"ocpp{self.version}")],
             additional_headers={"Authorization": f"Basic {credentials}"},
             proxy=None,
-        ).__enter__()
+        )
+
+    def connect(self) -> None:
+        """Open a new connection. An earlier one stays open."""
+        self.connection = self.open_connection().__enter__()
         self._responses = queue.Queue()
         threading.Thread(target=self._receive_frames, args=(self.connection, self._responses), daemon=True).start()
 

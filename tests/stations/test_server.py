@@ -10,7 +10,7 @@ from typing import cast
 import pytest
 from central_process import PASSWORD, CentralProcess
 from ocpp.messages import CallError
-from station import Station, Version, wait_until
+from station import TIMEOUT_S, Payload, Station, Version, wait_until
 from websockets.exceptions import ConnectionClosed, InvalidStatus
 
 
@@ -122,6 +122,31 @@ def test_stop_with_a_day_of_samples_is_billed(central: CentralProcess, station: 
     stop = {"transactionId": transaction.id, "meterStop": 1300, "timestamp": station.get_timestamp()}
     station.send_call("StopTransaction", stop | {"transactionData": history}, validate_request=False)
     assert central.wait_for_billed_wh() == 300
+
+
+def test_largest_messages_take_little_memory(central: CentralProcess, station: Station) -> None:
+    transaction = central.start_session(station)
+    initial_bytes = central.read_peak_memory_bytes()
+    response = station.send_frame(json.dumps([2, "id", "DataTransfer", {"data": "x" * 60 * 2**20}]))
+    assert isinstance(response, CallError)
+    history = [{"timestamp": station.get_timestamp(), "sampledValue": [{"value": 1100}] * 50}] * 70_000
+    action = "StopTransaction"
+    stop: Payload = {"transactionData": history, "transactionId": transaction.id, "meterStop": 1300}
+    if station.version == "2.0.1":
+        history.append({"sampledValue": [{"value": 1300, "context": "Transaction.End"}]})
+        action, stop = "TransactionEvent", {"meterValue": history, "eventType": "Ended"}
+        stop["transactionInfo"] = {"transactionId": transaction.id}
+    station.send_call(action, stop, validate_request=False)
+    assert central.wait_for_billed_wh() == 300
+    assert central.read_peak_memory_bytes() - initial_bytes < 24 * 2**20
+
+
+def test_fragmented_call_ping_and_close_are_answered(central: CentralProcess) -> None:
+    with Station(central.get_url(), "1.6", PASSWORD).open_connection() as connection:
+        connection.send(['[2, "id", "Heart', 'beat", {}]'])
+        wait_until(lambda: json.loads(connection.recv(TIMEOUT_S))[:2] == [3, "id"])
+        wait_until(connection.ping().is_set)
+    assert connection.close_code == 1000
 
 
 @pytest.mark.parametrize("version", ["1.6"])

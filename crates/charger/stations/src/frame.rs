@@ -1,16 +1,7 @@
 //! OCPP-J framing: `[2, id, action, payload]`, `[3, id, payload]` and `[4, id, code, description, details]`.
 
-use std::collections::VecDeque;
-use std::fmt;
-
-use serde::de::{SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize};
-use serde_json::{Map, Value, json};
-
-/// A longer frame is parsed as a [`LargePayload`], because its JSON tree would take about 20 times its length.
-const MAXIMUM_WHOLE_FRAME_BYTES: usize = 1 << 20;
-/// The register is cumulative, so the meter values between the first and the last ones add nothing to the bill.
-const RETAINED_METER_VALUE_COUNT: usize = 256;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub enum Version {
@@ -42,17 +33,6 @@ pub(crate) enum Frame {
     },
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct LargePayload {
-    #[serde(default, deserialize_with = "deserialize_meter_values")]
-    meter_value: Vec<Value>,
-    #[serde(default, deserialize_with = "deserialize_meter_values")]
-    transaction_data: Vec<Value>,
-    #[serde(flatten)]
-    other_fields: Map<String, Value>,
-}
-
 /// Why a text message was not processed.
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
@@ -72,10 +52,7 @@ pub enum FrameError {
 
 impl Frame {
     pub(crate) fn parse(text: &str) -> Result<Self, FrameError> {
-        let mut frame = match parse_header(text) {
-            Some((2, _)) if text.len() > MAXIMUM_WHOLE_FRAME_BYTES => parse_large_call(text)?,
-            _ => serde_json::from_str(text)?,
-        };
+        let mut frame: Value = serde_json::from_str(text)?;
         let (message_type, id) = parse_header(text).ok_or(FrameError::MissingHeader)?;
         let mut take_element = |index: usize| frame.get_mut(index).map(Value::take).unwrap_or_default();
         match message_type {
@@ -104,40 +81,6 @@ impl FrameError {
         };
         Some(json!([4, id, code, self.to_string(), {}]).to_string())
     }
-}
-
-fn parse_large_call(text: &str) -> Result<Value, serde_json::Error> {
-    let (message_type, id, action, payload): (u64, String, String, LargePayload) = serde_json::from_str(text)?;
-    let mut fields = payload.other_fields;
-    fields.insert("meterValue".into(), payload.meter_value.into());
-    fields.insert("transactionData".into(), payload.transaction_data.into());
-    Ok(json!([message_type, id, action, fields]))
-}
-
-/// Keeps [`RETAINED_METER_VALUE_COUNT`] elements at each end of an array.
-fn deserialize_meter_values<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Value>, D::Error> {
-    struct MeterValuesVisitor;
-
-    impl<'de> Visitor<'de> for MeterValuesVisitor {
-        type Value = Vec<Value>;
-
-        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-            formatter.write_str("an array of meter values")
-        }
-
-        fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Self::Value, A::Error> {
-            let mut retained = VecDeque::new();
-            while let Some(element) = elements.next_element()? {
-                if retained.len() == 2 * RETAINED_METER_VALUE_COUNT {
-                    retained.remove(RETAINED_METER_VALUE_COUNT);
-                }
-                retained.push_back(element);
-            }
-            Ok(retained.into())
-        }
-    }
-
-    deserializer.deserialize_seq(MeterValuesVisitor)
 }
 
 /// Returns the message type and ID, whatever follows them.

@@ -13,6 +13,8 @@ mod frame;
 mod ledger;
 mod link;
 mod message;
+mod message_buffer;
+mod message_reader;
 mod meter;
 mod queue_probe;
 mod rating;

@@ -1,6 +1,6 @@
 //! Accepts and authenticates WebSocket connections, one thread each, and relays their frames.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
@@ -18,10 +18,9 @@ use tungstenite::{Message, WebSocket};
 
 use crate::config::Config;
 use crate::frame::Version;
+use crate::message_reader::MessageReader;
 
-/// A stop may carry every sample of its transaction, and is sent until it is answered. This holds 12 days of four
-/// measurands at the default `sample_interval_s`.
-const MAXIMUM_MESSAGE_BYTES: usize = 64 << 20;
+const READ_BYTES: usize = 16 << 10;
 /// A connection is established once its station has authenticated.
 const CONNECTION_LIMITS: ConnectionLimits =
     ConnectionLimits { max_count: 128, max_opening_count: 128, max_established_count: Some(96) };
@@ -84,8 +83,8 @@ fn serve_connection(
     stream.set_nodelay(true)?;
     stream.set_read_timeout(Some(IO_TIMEOUT))?;
     stream.set_write_timeout(Some(IO_TIMEOUT))?;
-    let limit = Some(MAXIMUM_MESSAGE_BYTES);
-    let limits = WebSocketConfig::default().max_message_size(limit).max_frame_size(limit);
+    // The socket only writes. `MessageReader` decodes the input.
+    let socket_config = WebSocketConfig::default().read_buffer_size(0);
     let mut handshake = None;
     let check_request = |request: &Request, mut response: Response| {
         let (station_id, version) = handshake.insert((authenticate_station(config, request), select_version(request)));
@@ -96,8 +95,8 @@ fn serve_connection(
         }
         Ok(response)
     };
-    let socket =
-        tungstenite::accept_hdr_with_config(stream, check_request, Some(limits)).map_err(|error| error.to_string());
+    let socket = tungstenite::accept_hdr_with_config(stream, check_request, Some(socket_config))
+        .map_err(|error| error.to_string());
     let Some((station_id, version)) = handshake else { return Ok(socket.map(drop)?) };
     let (station_id, mut socket) = (station_id?, socket?);
     // OCPP-J: without a common subprotocol, complete the handshake and close at once.
@@ -123,6 +122,7 @@ fn relay_frames(
 ) -> ConnectionResult<()> {
     let (mut received_at, mut pinged_at) = (Instant::now(), Instant::now());
     let mut idle_timeout = HEARTBEAT_TIMEOUT;
+    let (mut reader, mut input) = (MessageReader::default(), [0; READ_BYTES]);
     while received_at.elapsed() < idle_timeout {
         match frames.try_recv() {
             Ok(frame) => {
@@ -136,23 +136,26 @@ fn relay_frames(
             pinged_at = Instant::now();
             socket.send(Message::Ping(Default::default()))?;
         }
-        match socket.read() {
-            Ok(message) => {
-                received_at = Instant::now();
-                match message {
-                    Message::Text(text) => send_event(EventKind::Frame(text.as_str().to_owned()))?,
-                    Message::Pong(_) => idle_timeout = IDLE_TIMEOUT,
-                    Message::Binary(bytes) => tracing::warn!(length = bytes.len(), "ignored a binary frame"),
-                    _ => {}
+        let length = match socket.get_mut().read(&mut input) {
+            Ok(0) => return Err("the connection ended without a close frame".into()),
+            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => continue,
+            result => result?,
+        };
+        // A station cannot answer a ping inside a frame, which may take longer than `idle_timeout`.
+        received_at = Instant::now();
+        for message in reader.decode_bytes(&input[..length])? {
+            match message {
+                Message::Text(text) => send_event(EventKind::Frame(text.as_str().to_owned()))?,
+                Message::Ping(payload) => socket.send(Message::Pong(payload))?,
+                Message::Pong(_) => idle_timeout = IDLE_TIMEOUT,
+                Message::Close(_) => {
+                    return Ok(socket.close(Some(CloseFrame { code: CloseCode::Normal, reason: "".into() }))?);
                 }
+                _ => tracing::warn!("ignored a binary message"),
             }
-            Err(tungstenite::Error::Io(error))
-                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
-            Err(tungstenite::Error::ConnectionClosed) => return Ok(()),
-            Err(error) => return Err(error.into()),
         }
     }
-    Err(format!("no frame received for {idle_timeout:?}").into())
+    Err(format!("nothing received for {idle_timeout:?}").into())
 }
 
 /// Security profile 1: the user name is the station ID, which is also the last segment of the path.
