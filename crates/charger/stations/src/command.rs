@@ -49,6 +49,8 @@ pub(crate) enum Command {
 /// `cutoff_s` counts from the start of the transaction.
 pub(crate) struct Profile {
     pub connector: ConnectorConfig,
+    /// See [`ConnectorConfig::is_assumed_single_phase`].
+    pub assumes_single_phase: bool,
     pub cutoff_s: u64,
     /// That start by the station's clock, which makes the profile absolute. Stations count a relative profile from the
     /// transaction's start, from its authorization or from the profile's receipt.
@@ -204,7 +206,7 @@ impl Profile {
         };
         let periods = limits.into_iter().map(|(start_s, limit)| {
             let mut period = json!({"startPeriod": start_s, "limit": limit});
-            if let Some(phase_count) = self.connector.get_phase_count() {
+            if let Some(phase_count) = self.connector.phase_count.or(self.assumes_single_phase.then_some(1)) {
                 period["numberPhases"] = json!(phase_count);
             }
             period

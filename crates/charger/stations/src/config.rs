@@ -58,7 +58,7 @@ pub struct ConnectorConfig {
     pub maximum_power_w: u32,
     /// If set, charging profiles are in amperes per phase, for stations that accept no limit in watts.
     pub maximum_current_a: Option<u32>,
-    /// `numberPhases` of the charging profiles. See [`Self::get_phase_count`].
+    /// `numberPhases` of the charging profiles. See [`Self::is_assumed_single_phase`].
     pub phase_count: Option<u32>,
 }
 
@@ -158,11 +158,12 @@ impl StationConfig {
 }
 
 impl ConnectorConfig {
-    /// Without `numberPhases`, a station divides a limit in watts among three phases. A DC station rejects the field, so
-    /// it is omitted by default unless one phase can carry `maximum_power_w`.
-    pub(crate) fn get_phase_count(&self) -> Option<u32> {
-        let is_single_phase = self.maximum_current_a.is_none() && self.maximum_power_w <= MAXIMUM_SINGLE_PHASE_POWER_W;
-        self.phase_count.or(is_single_phase.then_some(1))
+    /// Without `numberPhases`, a station divides a limit in watts among three phases. A connector whose power one phase
+    /// can carry is therefore assumed to be single-phase, until its station rejects that or delivers too much.
+    pub(crate) fn is_assumed_single_phase(&self) -> bool {
+        self.phase_count.is_none()
+            && self.maximum_current_a.is_none()
+            && self.maximum_power_w <= MAXIMUM_SINGLE_PHASE_POWER_W
     }
 }
 

@@ -102,6 +102,7 @@ enum CallResult {
 #[derive(Clone, Copy, Default)]
 struct StartAttempt {
     is_accepted: bool,
+    omits_assumed_phase_count: bool,
     omits_profile: bool,
     due_at: u64,
 }
@@ -121,6 +122,8 @@ struct Monitor {
     cutoff_s: Option<u64>,
     /// A station also rejects any profile for a transaction that has just ended, so this says nothing of the next one.
     has_rejected_absolute_profile: bool,
+    /// True once the station has rejected the assumed `numberPhases`, as a DC station does, or has exceeded the rating.
+    omits_assumed_phase_count: bool,
     next_profile_at: u64,
     next_stop_at: u64,
 }
@@ -226,7 +229,8 @@ impl Link {
                 Command::ProbeQueue => payload["messagesInQueue"] != true,
                 _ => is_accepted(payload),
             };
-            if let Command::Start { sequence, profile: Some(_), .. } = call.command
+            if let Command::Start { sequence, profile: Some(Profile { assumes_single_phase: false, .. }), .. } =
+                call.command
                 && is_accepted
                 && has_error_code(payload)
             {
@@ -298,9 +302,13 @@ impl Link {
                 if is_accepted && profile.is_none() {
                     state.add_flag(Some(sequence), Flag::ProfileRejected);
                 }
-                let omits_profile = profile.is_some();
-                let delay_s = if omits_profile && result == CallResult::Rejected { 0 } else { RETRY_INTERVAL_S };
-                self.starts.insert(sequence, StartAttempt { is_accepted, omits_profile, due_at: now + delay_s });
+                let is_profile_suspect = profile.is_some() && result == CallResult::Rejected;
+                let due_at = now + if is_profile_suspect { 0 } else { RETRY_INTERVAL_S };
+                let omits_assumed_phase_count =
+                    is_profile_suspect && profile.as_ref().is_some_and(|it| it.assumes_single_phase);
+                let omits_profile = profile.is_some() && !omits_assumed_phase_count;
+                self.starts
+                    .insert(sequence, StartAttempt { is_accepted, omits_assumed_phase_count, omits_profile, due_at });
             }
             // Some stations support only relative profiles.
             Command::RenewProfile { transaction_id, profile, .. }
@@ -310,6 +318,13 @@ impl Link {
             {
                 let monitor = self.monitors.entry(transaction_id).or_default();
                 monitor.has_rejected_absolute_profile = true;
+                (monitor.cutoff_s, monitor.has_new_reading) = (None, true);
+            }
+            Command::RenewProfile { transaction_id, profile, .. }
+                if result == CallResult::Rejected && profile.assumes_single_phase =>
+            {
+                let monitor = self.monitors.entry(transaction_id).or_default();
+                (monitor.omits_assumed_phase_count, monitor.has_rejected_absolute_profile) = (true, false);
                 (monitor.cutoff_s, monitor.has_new_reading) = (None, true);
             }
             Command::RenewProfile { sequence, transaction_id, .. } if !is_accepted => {
@@ -395,12 +410,13 @@ impl Link {
         let age_s = now - started_at.unwrap_or(now);
         let cutoff_s = age_s + rating.compute_duration_s(session.paid_wh.into()) + rating.sample_timeout_s;
         let start_time = started_at.and_then(|time| self.clock.convert_time(time, false));
-        let omits_profile = self.starts.get(&sequence).is_some_and(|attempt| attempt.omits_profile);
+        let attempt = self.starts.get(&sequence).copied().unwrap_or_default();
         Some(Command::Start {
             sequence,
             ocpp_id: connector.ocpp_id,
             tag: station.password.derive_tag(sequence),
-            profile: (!omits_profile).then(|| Profile {
+            profile: (!attempt.omits_profile).then(|| Profile {
+                assumes_single_phase: connector.is_assumed_single_phase() && !attempt.omits_assumed_phase_count,
                 connector: connector.clone(),
                 cutoff_s,
                 start_time,
@@ -424,6 +440,13 @@ impl Link {
             let is_charging = transaction.meter.clock.is_charging();
             let needs_absolute = predates_payment || is_age_uncertain && self.clock.has_timestamp();
             let monitor = self.monitors.entry(transaction.id.clone()).or_default();
+            // A station that cannot switch phases applies the current of one phase to all three.
+            if connector.is_assumed_single_phase()
+                && !monitor.omits_assumed_phase_count
+                && transaction.meter.is_rating_exceeded(3, now)
+            {
+                (monitor.omits_assumed_phase_count, monitor.cutoff_s) = (true, None);
+            }
             let is_absolute = !monitor.has_rejected_absolute_profile
                 && (needs_absolute || self.clock.is_synchronized(is_charging, tolerance_s));
             let start_time = self.clock.convert_time(transaction.start_time.at, is_charging).filter(|_| is_absolute);
@@ -481,10 +504,11 @@ impl Link {
             monitor.cutoff_s = Some(end_s);
             let paid_s = rating.compute_duration_s(session.paid_wh.into());
             let elapsed = Some((verified_s.saturating_sub(rating.sample_timeout_s), paid_s));
+            let assumes_single_phase = connector.is_assumed_single_phase() && !monitor.omits_assumed_phase_count;
             Some(Command::RenewProfile {
                 sequence: transaction.sequence?,
                 transaction_id: transaction.id.clone(),
-                profile: Profile { connector: connector.clone(), cutoff_s, start_time, elapsed },
+                profile: Profile { connector: connector.clone(), assumes_single_phase, cutoff_s, start_time, elapsed },
             })
         });
         command.or_else(|| {

@@ -178,6 +178,13 @@ impl Meter {
         })
     }
 
+    /// Returns whether the latest reading is too high for the rating, but possible at `factor` times that power.
+    pub fn is_rating_exceeded(&self, factor: u64, now: u64) -> bool {
+        let (Some(active), Some(candidate)) = (self.active, self.candidate) else { return false };
+        let rise_wh = candidate.latest.register_wh.saturating_sub(active.latest.register_wh);
+        (1..=factor * self.rating.compute_limit_wh(now - active.latest.measured_after)).contains(&rise_wh)
+    }
+
     /// Returns whether the register's last change was progress, at `time` or later.
     pub fn has_risen_since(&self, time: u64) -> bool {
         self.active.is_some_and(|Series { first_wh, latest, .. }| {

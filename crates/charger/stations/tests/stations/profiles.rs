@@ -1,9 +1,9 @@
 //! The cutoff follows the payment, whichever origin the station gives a relative profile and however old its messages are.
 
 use cowbridge_stations::{Flag, Version};
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::harness::{CONFIG, Harness, VERSIONS, is_sample_request};
+use crate::harness::{CONFIG, Harness, VERSIONS, is_sample_request, parse_schedule};
 
 /// Returns a station that has delivered 500 of 5,000 Wh in 100 s.
 pub fn create_charging_station(version: Version, clock_error_s: i64, rejects_absolute_profile: bool) -> Harness {
@@ -327,4 +327,58 @@ fn rejected_profile_of_one_transaction_leaves_those_of_the_next_absolute() {
         harness.send_readings((1_570..=2_020).step_by(50));
         assert_eq!(harness.get_schedule(), (start_time, 100 + 450 + 20), "version={version:?}");
     }
+}
+
+fn has_phase_count(request: &Value) -> bool {
+    request.to_string().contains("numberPhases")
+}
+
+#[test]
+fn small_dc_connector_gets_profiles_without_a_phase_count() {
+    for (version, drops_first_profile) in VERSIONS.into_iter().flat_map(|version| [(version, false), (version, true)]) {
+        let mut harness = Harness::new_configured(version, 5_000, &CONFIG.replace("36000", "7200"));
+        harness.station_epoch_s = Some(harness.epoch_s);
+        harness.rejects_call = |_, payload| has_phase_count(payload);
+        if drops_first_profile {
+            harness.rejects_call = |action, payload| action == "SetChargingProfile" && has_phase_count(payload);
+            harness.status_info = Some(json!({"reasonCode": "InvalidSchedule"}));
+        }
+        harness.advance_time(1);
+        assert!(parse_schedule(&harness.list_calls("Start").pop().unwrap()).is_some());
+        harness.send_start(1_000);
+        assert!(!has_phase_count(&harness.list_calls("SetChargingProfile").pop().unwrap()));
+        assert!(harness.get_schedule().0.is_some(), "the renewal must be absolute");
+        harness.send_readings([1_020, 1_040]);
+        harness.send_stop(json!(1_040));
+        assert_eq!((harness.list_billed_wh(), harness.list_flags()), (vec![40], vec![]));
+    }
+}
+
+/// The station cannot switch phases, and only the profile limits it to `maximum_power_w`, which is 2 Wh per second.
+#[test]
+fn three_phase_car_at_a_small_connector_gets_and_pays_its_energy() {
+    const PAID_WH: u64 = 5_000;
+    for version in VERSIONS {
+        let mut harness = Harness::new_configured(version, PAID_WH as u32, &CONFIG.replace("36000", "7200"));
+        harness.advance_time(1);
+        harness.send_start(1_000_000);
+        let mut delivered_wh = 0;
+        while !harness.has_remote_stop() {
+            delivered_wh +=
+                if has_phase_count(&harness.list_calls("SetChargingProfile").pop().unwrap()) { 60 } else { 20 };
+            harness.send_readings([1_000_000 + delivered_wh]);
+        }
+        harness.send_stop(json!(1_000_000 + delivered_wh));
+        assert!((PAID_WH - 30..=PAID_WH + 54).contains(&delivered_wh), "delivered_wh={delivered_wh}");
+        assert_eq!(harness.list_billed_wh(), [delivered_wh.min(PAID_WH) as u32]);
+    }
+}
+
+#[test]
+fn spike_does_not_withdraw_the_assumed_phase_count() {
+    let mut harness = Harness::new_configured(Version::V16, 5_000, &CONFIG.replace("36000", "7200"));
+    harness.advance_time(1);
+    harness.send_start(1_000);
+    harness.send_readings([1_010, 90_000, 0, 1_040, 1_050, 1_060]);
+    assert!(harness.list_calls("SetChargingProfile").iter().all(has_phase_count));
 }
