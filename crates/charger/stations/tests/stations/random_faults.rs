@@ -302,6 +302,27 @@ fn sessions_that_a_correct_register_could_report_are_ambiguous() {
     assert_verdicts(&[726_668], Verdict::Ambiguous);
 }
 
+/// Known issue: the start reading is in kWh, and samples that count from zero continue it.
+#[test]
+#[should_panic(expected = "paid_wh=3683 billed_wh=3062 delivered_wh=4470")]
+fn count_from_zero_after_a_start_reading_in_kwh_stays_within_the_payment() {
+    assert_verdicts(&[2_041_213], Verdict::Correct);
+}
+
+/// Known issue: a wrong value continues the start reading, and every later reading is that value or 0.
+#[test]
+#[should_panic(expected = "paid_wh=3283 billed_wh=429 delivered_wh=332")]
+fn wrong_value_at_which_the_register_freezes_is_not_billed() {
+    assert_verdicts(&[2_128_966], Verdict::Correct);
+}
+
+/// Known issue: a foreign value is within reach of the register, and every later reading is in the wrong unit.
+#[test]
+#[should_panic(expected = "paid_wh=4778 billed_wh=4581 delivered_wh=4116")]
+fn foreign_value_that_is_the_last_consistent_reading_is_not_billed() {
+    assert_verdicts(&[1_152_264], Verdict::Correct);
+}
+
 #[test]
 fn correct_meter_is_billed_exactly_and_delivers_the_payment() {
     for seed in 0..SEED_COUNT / 10 {

@@ -273,14 +273,16 @@ fn check_session(seed: u64, variant: Variant) -> Result<(), String> {
     let is_complete = departure_s == SESSION_TIMEOUT_S && stop_request_s.is_none() && delivered_wh > 0;
     // A car that comes after a cancellation is refused, and gets at most what its profile allows until then.
     let is_refused = billed_wh == [0] && stop_request_s.is_some_and(|time| time < arrival_s);
-    // A car that pauses right after the last stored reading sends what a frozen register sends, unless the charger has
-    // seen the pause begin and has not lost that record.
+    // In OCPP 1.6, a car that pauses before the sample after the last stored reading sends what a frozen register sends,
+    // unless the charger has seen the pause begin and has not lost that record. OCPP 2.0.1 queues an event for it.
     let hides_pause = |&(start_s, duration_s, kind): &(u64, u64, Fault), pause_s: u64| {
         let is_state_lost = matches!(kind, Fault::Downtime { is_state_lost: true, .. });
-        let stored_s = if is_state_lost && pause_s < start_s { arrival_s } else { start_s.max(arrival_s) };
-        (is_state_lost || start_s <= pause_s) && pause_s < (start_s + duration_s).min(stored_s + SAMPLE_INTERVAL_S)
+        let stored_age_s = if is_state_lost && pause_s < start_s { 0 } else { start_s.saturating_sub(arrival_s) };
+        let next_sample_s = arrival_s + stored_age_s.max(1).next_multiple_of(SAMPLE_INTERVAL_S);
+        (is_state_lost || start_s <= pause_s) && pause_s < start_s + duration_s && pause_s <= next_sample_s
     };
-    let is_pause_unproven = harness.list_flags().contains(&Flag::MeterFrozen)
+    let is_pause_unproven = version == Version::V16
+        && harness.list_flags() == [Flag::MeterFrozen]
         && pause.as_ref().is_some_and(|pause| faults.iter().any(|fault| hides_pause(fault, pause.start)));
     let is_correct = (is_refused || billed_wh == [delivered_wh.min(paid_wh) as u32])
         && delivered_wh <= paid_wh + MAXIMUM_EXCESS_WH
