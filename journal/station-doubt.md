@@ -24,7 +24,8 @@ seeds 0 to 899,999 of `no_driver_pays`, which were also used to write the rule, 
 
 On 600,000 unused seeds from 2,000,000, the last option has 5 ambiguous sessions and 2 violations, and 0.4.0 has 7 and 3.
 Seeds 1152264, 2041213 and 2128966 fail in both: a wrong value continues the start reading, and the test's witness needs a
-correct first and last reading.
+correct first and last reading. They are expected failures. Billing a reading that follows rejected ones only once another
+confirms it fixes 1152264 alone, and leaves a correct last reading unbilled, so it was not kept.
 
 It costs the cooperative the last rise of such a session. A slow car is stopped earlier if the samples both count from zero
 and are coarse.
@@ -56,11 +57,12 @@ then stopped. The pause now dates from the queue's last rise, if there is one.
 ## Forms of a reading
 
 `reading_forms.rs` draws a form per session. It failed 105 of 3,000 seeds on the first parser: a sum of the first phases passed
-for the start reading, and overbilled a small register. A limit of 1 MiB blocked a station's queue for good; a JSON tree of
-64 MiB would exhaust a small board, so large calls keep only the ends of their meter values.
+for the start reading, and overbilled a small register. Large messages have [their own entry](large-station-messages.md).
 
 `numberPhases` cannot be sent always: libocpp rejects it on a DC EVSE, and takes its absence for 3 on an AC one. Tripling the
-limit in watts would have needed no setting, but lifts a limit on which a site may rely.
+limit in watts would have needed no setting, but lifts a limit on which a site may rely. A default of 1 up to 7,680 W at first left a small DC connector
+without any profile, and let a station that cannot switch phases deliver three times its rating. A session now drops that
+default on a rejection, or on a reading above the rating.
 
 ## The stored format is unchanged
 

@@ -67,6 +67,12 @@ struct Station {
     reported_status: &'static str,
 }
 
+impl Fault {
+    fn loses_state(self) -> bool {
+        matches!(self, Self::Downtime { is_state_lost: true, .. })
+    }
+}
+
 impl Station {
     fn get_status(&self) -> &'static str {
         match (&self.transaction, self.has_car, self.version) {
@@ -273,16 +279,20 @@ fn check_session(seed: u64, variant: Variant) -> Result<(), String> {
     let is_complete = departure_s == SESSION_TIMEOUT_S && stop_request_s.is_none() && delivered_wh > 0;
     // A car that comes after a cancellation is refused, and gets at most what its profile allows until then.
     let is_refused = billed_wh == [0] && stop_request_s.is_some_and(|time| time < arrival_s);
-    // In OCPP 1.6, a car that pauses before the sample after the last stored reading sends what a frozen register sends,
-    // unless the charger has seen the pause begin and has not lost that record. OCPP 2.0.1 queues an event for it.
+    // A car that pauses before the sample after the last stored reading sends what a frozen register sends,
+    // unless the charger has seen the pause begin and has not lost that record.
     let hides_pause = |&(start_s, duration_s, kind): &(u64, u64, Fault), pause_s: u64| {
-        let is_state_lost = matches!(kind, Fault::Downtime { is_state_lost: true, .. });
-        let stored_age_s = if is_state_lost && pause_s < start_s { 0 } else { start_s.saturating_sub(arrival_s) };
+        let stored_age_s = if kind.loses_state() && pause_s < start_s { 0 } else { start_s.saturating_sub(arrival_s) };
         let next_sample_s = arrival_s + stored_age_s.max(1).next_multiple_of(SAMPLE_INTERVAL_S);
-        (is_state_lost || start_s <= pause_s) && pause_s < start_s + duration_s && pause_s <= next_sample_s
+        // OCPP 2.0.1 queues an event for the pause. A later loss of the state returns to the checkpoint of this restart.
+        let is_event_lost =
+            matches!(kind, Fault::Downtime { .. }) && faults.iter().any(|it| it.0 > start_s && it.2.loses_state());
+        (version == Version::V16 || is_event_lost)
+            && (kind.loses_state() || start_s <= pause_s)
+            && pause_s < start_s + duration_s
+            && pause_s <= next_sample_s
     };
-    let is_pause_unproven = version == Version::V16
-        && harness.list_flags() == [Flag::MeterFrozen]
+    let is_pause_unproven = harness.list_flags().contains(&Flag::MeterFrozen)
         && pause.as_ref().is_some_and(|pause| faults.iter().any(|fault| hides_pause(fault, pause.start)));
     let is_correct = (is_refused || billed_wh == [delivered_wh.min(paid_wh) as u32])
         && delivered_wh <= paid_wh + MAXIMUM_EXCESS_WH
@@ -316,8 +326,8 @@ fn profile_bounds_a_station_that_counts_from_its_receipt() {
 fn car_that_pauses_without_samples_gets_its_energy() {
     check_sessions(Variant::SilentPause);
     // A queued pause without new energy, one that only a lost state file has recorded, and one that the queue ends.
-    // The last two pause right after the start, and then lose the state file.
-    [9_813, 16_941, 58_694, 12_394, 31_378]
+    // The last three pause right after a checkpoint, and then lose the state file.
+    [9_813, 16_941, 58_694, 12_394, 31_378, 72_613]
         .into_iter()
         .for_each(|seed| check_session(seed, Variant::SilentPause).unwrap());
 }
