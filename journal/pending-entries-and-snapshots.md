@@ -23,4 +23,4 @@ An honest charger was not affected in this way. At 26 bytes a session, a year wi
 | Release 0.4.0, an earlier run | Stopped after 41 minutes | | | |
 | With the fix | 272, 256 and 307 s | 5,242, 4,980 and 5,721 s | 78.7 / 597 h | 194 kB |
 
-The medians are 1.09 times the wall time of 0.3.0, and 1.35 times its CPU time. **Downloads have grown by 61% since 0.3.0, and the median finality by 5 h.** That is not traced. The rules for old data, which fill spare bytes, are the likely cause of the bytes and of the CPU time.
+The medians are 1.09 times the wall time of 0.3.0, and 1.35 times its CPU time. **Downloads have grown by 61% since 0.3.0, and the median finality by 5 h.** That is not traced. On `small` 72 with windows of 100 kB, downloads have grown by 11%: statements by 27%, and segments by 4%. The daily statements of idle validators would explain the first, and the rules for old data, which fill spare bytes, the second.

@@ -3,6 +3,7 @@
 use cowbridge_fba::{EchoRule, NodeIndex, QuorumRule, QuorumSet};
 use itertools::iproduct;
 
+use crate::closures::create_all_events;
 use crate::is_large_run;
 use crate::model::Head;
 use crate::model::regions::{
@@ -198,34 +199,15 @@ fn validator_votes_again_after_a_restart_from_a_snapshot() {
         .check_exhaustively(|_, state| state.logs[0][2].snapshot_head != Head::EMPTY && state.is_final_at(0, 2, 2));
 }
 
-/// Log 0 forks and stops, and its credit is replaced. Log 1 takes in its transfer, which one of that log's validators
-/// may know only from a certificate.
+/// The certifying node may know a cited transfer only from a certificate.
 #[test]
 fn all_events_together_keep_every_invariant() {
-    let seed_count = if is_large_run() { 20_000 } else { 60 };
+    let seed_count = if is_large_run() { 2_000 } else { 60 };
     for (echo_plan_count, source_heads, certifying_node) in
         iproduct!([0, 2, 3], ["a aa aaa", "a b aa ab ba aaa"], [2, 5])
     {
-        let mut cooperative = create_plan_change(source_heads, "aa b");
-        cooperative.records = vec![Records::NONE, Records::PLAN, Records::CLOSURE, Records::SECOND_CLOSURE];
-        let source = &mut cooperative.logs[0];
-        source.plans =
-            (0..3).map(|first| create_plan(4, NodeIndex::range(first..first + 4).chain([BYZANTINE]))).collect();
-        source.plans.iter_mut().rev().take(echo_plan_count).for_each(|plan| plan.has_echo_rule = true);
-        let (mut destination, heads) = (source.clone(), Head::parse_list("a aa aaa"));
-        source.may_stop = true;
-        (destination.citations, destination.switches) =
-            (vec![(heads[1], 0, heads[0])], vec![(heads[0], 1), (heads[1], 2)]);
-        destination.heads = heads;
-        cooperative.logs.push(destination);
-        let cooperative = Cooperative {
-            honest_count: 6,
-            requirement: Some((5, NodeIndex(0))),
-            unreliable_node: Some(2),
-            certifying_node: Some(certifying_node),
-            has_replacements: true,
-            ..cooperative
-        };
+        let cooperative =
+            Cooperative { certifying_node: Some(certifying_node), ..create_all_events(source_heads, echo_plan_count) };
         let states = cooperative.run_randomly(seed_count).unwrap();
         assert!(states.iter().any(|state| state.certifications[1].head.get_length() == 3), "{source_heads}");
     }

@@ -97,7 +97,28 @@ fn fast_quorum_converges_after_a_lost_data_directory() {
     }
 }
 
-/// Log 0 forks and stops, and its credit is replaced. Log 1 is honest, and each cites a transfer of the other.
+/// Log 0 forks and stops, and its credit is replaced. Log 1 is honest, and each cites a transfer of the other. The last
+/// `echo_plan_count` of the three plans have an echo rule.
+pub fn create_all_events(source_heads: &str, echo_plan_count: usize) -> Cooperative {
+    let mut cooperative = create_closure(source_heads, "aa b");
+    cooperative.records = vec![Records::NONE, Records::PLAN, Records::CLOSURE, Records::SECOND_CLOSURE];
+    let source = &mut cooperative.logs[0];
+    source.plans = (0..3).map(|first| create_plan(4, NodeIndex::range(first..first + 4).chain([BYZANTINE]))).collect();
+    source.plans.iter_mut().rev().take(echo_plan_count).for_each(|plan| plan.has_echo_rule = true);
+    let (mut destination, heads) = (source.clone(), Head::parse_list("a aa aaa"));
+    (source.may_stop, source.citations) = (true, vec![(heads[1], 1, heads[0])]);
+    (destination.citations, destination.switches) = (vec![(heads[1], 0, heads[0])], vec![(heads[0], 1), (heads[1], 2)]);
+    destination.heads = heads;
+    cooperative.logs.push(destination);
+    Cooperative {
+        honest_count: 6,
+        requirement: Some((5, NodeIndex(0))),
+        unreliable_node: Some(2),
+        has_replacements: true,
+        ..cooperative
+    }
+}
+
 #[test]
 fn all_events_together_keep_every_invariant() {
     let seed_count = if is_large_run() { 20_000 } else { 60 };
@@ -105,26 +126,7 @@ fn all_events_together_keep_every_invariant() {
     for (echo_plan_count, source_heads, start_plans) in
         iproduct!(0..=3, ["a aa aaa", "a b aa ab ba aaa"], all_start_plans)
     {
-        let mut cooperative = create_closure(source_heads, "aa b");
-        cooperative.records = vec![Records::NONE, Records::PLAN, Records::CLOSURE, Records::SECOND_CLOSURE];
-        let source = &mut cooperative.logs[0];
-        source.plans =
-            (0..3).map(|first| create_plan(4, NodeIndex::range(first..first + 4).chain([BYZANTINE]))).collect();
-        source.plans.iter_mut().rev().take(echo_plan_count).for_each(|plan| plan.has_echo_rule = true);
-        let (mut destination, heads) = (source.clone(), Head::parse_list("a aa aaa"));
-        (source.may_stop, source.citations) = (true, vec![(heads[1], 1, heads[0])]);
-        (destination.citations, destination.switches) =
-            (vec![(heads[1], 0, heads[0])], vec![(heads[0], 1), (heads[1], 2)]);
-        destination.heads = heads;
-        cooperative.logs.push(destination);
-        let cooperative = Cooperative {
-            honest_count: 6,
-            requirement: Some((5, NodeIndex(0))),
-            unreliable_node: Some(2),
-            has_replacements: true,
-            start_plans,
-            ..cooperative
-        };
+        let cooperative = Cooperative { start_plans, ..create_all_events(source_heads, echo_plan_count) };
         let states = cooperative.run_randomly(seed_count).unwrap();
         assert!(states.iter().any(|state| state.is_final_everywhere(1, 3)), "source_heads={source_heads}");
         assert!(states.iter().any(|state| state.replacement.is_some()), "source_heads={source_heads}");
