@@ -37,4 +37,4 @@ No invariant failed, and each of the eleven defects violates one. The exhaustive
 
 **Wrong guess.** The splitting size seemed to be needed for agreement. Under an echo rule, two liars in 4 of 5 already exceed the fast path's tolerance. What the size adds there is that they cannot forge an honest log.
 
-**Not covered.** Proposers and periods, encodings, the transfers that a checkpoint lists, the contents of a snapshot, and pruning.
+**Not covered.** Proposers and periods, encodings, the transfers that a checkpoint lists, the contents of a snapshot, and pruning. `CertifiedPrefix` has no hash, so a node without the entries cannot see that a longer certificate leaves its earlier one. That takes more liars than the threshold tolerates, but it would go unnoticed.

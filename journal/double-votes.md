@@ -48,7 +48,18 @@ statement for every honest validator. But the voting rules already count an acce
 became an attestation. Two more escapes follow from reading the code: a later accept with the stop flag or as a single, and an accept whose digest is garbage. An echo's witness now ends
 only once a *verified* accept implies it. `second_echo_convicts_however_the_validator_has_accepted_the_first` runs 32 sequences.
 
+## What an independent review by a model changed
+
+| Finding | Change |
+| --- | --- |
+| Any stolen key can sign a true accusation of itself with a path of 65,536 entries, or 17 MB without authorizations. Every charger kept each such path in memory for 30 days | The kept paths have 2,048 blocks together, and the longest goes first. Dropping the oldest would let one such key flush all others |
+| Before the activation, a charger that had passed its trial wrote such evidence into a journal of version 3, which its package cannot decode | It takes none until it writes format 4. A phone offers it again |
+| The swarms convict only with the pairs that some node has kept, and an attacker keeps all | `honest_claims.rs` tries every pair of one validator's claims, while all others lie and its data is lost or rolled back. It found no conflict. Without the rule that lists a log with a detached echo singly, 10 of its 300 seeds fail |
+
 ## What remains
+
+`known_issues_double_votes.rs` has an expected failure for each item.
 
 - A second claim that leaves the final prefix is never fetched, and neither is one beyond 65,536 foreign entries. No charger counts such a claim.
 - A non-core member has no witnesses for its digests, which could each pin a statement.
+- Four false searches with more blocks displace a true one. That needs a tampered phone between each two contacts that bring its blocks, and a charger whose replica lacks the longer claim.

@@ -12,6 +12,8 @@
 | A counter as the nonce | Rejected. It repeats after a rollback of the data directory. The nonce is a keyed hash of the plaintext, which also keeps replays deterministic |
 | The ledger's own keystream | Rejected. It takes one hash for 32 bytes, and has no tag |
 
+**Wrong guess.** A new store version was assumed to arrive with a restart, which applies the records that the old release has archived unread. But the activation reaches a running node, so an announced retirement stayed unknown for good. The snapshot that it schedules now applies the public records again, in steps. Doing so at every start before the activation would read the whole archive for each office command.
+
 A frame grows by 40 bytes. The version, the cooperative and the owner stay in plaintext, for the errors about a foreign directory.
 
 Pages that were evicted before the activation stay in the append-only archive as they are. A charger evicts only above 500,000 accounts. The withdrawals of transfer requests and the stations' transactions are not encrypted.

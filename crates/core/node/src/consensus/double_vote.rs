@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    Attestation, ChargerId, Claim, Evidence, LedgerFormat, MAX_PROOF_BYTES, Path, Proof, Segment, Side, Statement,
-    VerifyError,
+    Attestation, ChargerId, Claim, Evidence, MAX_PROOF_BYTES, Path, Proof, Segment, Side, Statement, VerifyError,
 };
 
 use super::Round;
@@ -67,19 +66,12 @@ impl Round<'_> {
 
     /// Prefers a proof, which anyone can check, to an accusation.
     fn convict_signer(&mut self, Conflict { attestations, path, blocks }: Conflict) -> Result<(), VerifyError> {
-        let directory = self.replica.get_directory();
         let [shorter, longer] = attestations.clone();
         match path.map(|path| Proof::Conflict { shorter, longer, path }) {
             Some(proof) if encode(&proof).len() <= MAX_PROOF_BYTES => {
-                let (signer, evidence) = (proof.verify(directory)?, Evidence::Proof(proof));
-                if directory.can_write_format(evidence.get_required_format()) {
-                    self.convict(signer, evidence);
-                }
+                self.convict(proof.verify(self.replica.get_directory())?, Evidence::Proof(proof))
             }
-            _ if directory.can_write_format(LedgerFormat::VERSION_4) => {
-                self.evidence.receive_double_vote(attestations, blocks.iter().rev(), self.replica, self.store)?
-            }
-            _ => {}
+            _ => self.evidence.receive_double_vote(attestations, blocks.iter().rev(), self.replica, self.store)?,
         }
         Ok(())
     }

@@ -11,7 +11,8 @@ use std::sync::Arc;
 
 use cowbridge_ledger::Rejection;
 use cowbridge_protocol::{
-    Accusation, Attestation, ChargerId, Claim, ClaimPair, Evidence, Proof, Receipt, ReceiptTerms, Segment, VerifyError,
+    Accusation, Attestation, ChargerId, Claim, ClaimPair, Evidence, LedgerFormat, Proof, Receipt, ReceiptTerms,
+    Segment, VerifyError,
 };
 use cowbridge_storage::{Disk, StorageError, load_value, save_value};
 
@@ -125,7 +126,7 @@ impl EvidenceStore {
         store: &mut Store,
     ) -> Result<(), VerifyError> {
         let pair = ClaimPair::verify(&shorter, &longer, replica.get_directory())?;
-        if !self.is_convicted(pair.signer) {
+        if self.can_convict(pair.signer, LedgerFormat::VERSION_4, replica) {
             let mut search = PathSearch::new(pair);
             blocks.into_iter().for_each(|block| _ = search.add_block(block));
             self.vote_paths.begin_search(Accusation::DoubleVote { shorter, longer }, search);
@@ -146,18 +147,22 @@ impl EvidenceStore {
         }
     }
 
+    /// Returns whether true evidence of `format` against `charger` would be recorded.
+    ///
+    /// Two honest machines sign for a contested index, so a conflict proves nothing; its log is stopped already. And
+    /// until the node writes `format`, it may fall back to a release that could not read such evidence in the journal.
+    fn can_convict(&self, charger: ChargerId, format: LedgerFormat, replica: &Replica) -> bool {
+        let directory = replica.get_directory();
+        !self.is_convicted(charger) && !directory.is_contested(charger) && directory.can_write_format(format)
+    }
+
     /// Records checked evidence, and stops voting for the charger's log for good.
     pub fn convict(&mut self, charger: ChargerId, evidence: Evidence, replica: &mut Replica, store: &mut Store) {
         #[cfg(feature = "tamper")]
         if self.collusion.suppress_evidence(charger, &evidence) {
             return;
         }
-        // Two honest machines sign for a contested index, so a conflict proves nothing. Its log is stopped already.
-        if self.is_convicted(charger) || replica.get_directory().is_contested(charger) {
-            return;
-        }
-        // During a trial, the release that takes over after a failure must be able to read the journal.
-        if evidence.get_required_format() > replica.get_directory().get_release().format {
+        if !self.can_convict(charger, evidence.get_required_format(), replica) {
             return;
         }
         tracing::warn!(charger = replica.get_directory().format_charger(charger), "convicted of misbehaviour");

@@ -18,6 +18,8 @@ const VOTE_PATHS_FILE: &str = "vote-paths";
 const VOTE_PATHS_VERSION: u16 = 4;
 /// Bounds what false accusations can make a node fetch and keep.
 const MAX_SEARCH_COUNT: usize = 4;
+/// Bounds the kept paths together, because every stolen key can sign a true accusation of itself with the longest path.
+const MAX_KEPT_BLOCK_COUNT: usize = 2 * MAX_BRANCH_BLOCK_COUNT;
 /// A search for a branch that no node holds ends after this time without a block.
 const SEARCH_TIMEOUT_S: u64 = 14 * 86_400;
 
@@ -134,7 +136,7 @@ impl VotePaths {
 
     /// Ends each search that has a verdict, and returns the true accusations with their signers. Beyond
     /// [`MAX_SEARCH_COUNT`], it then ends the search with the fewest blocks. The newest is exempt, or stalled searches
-    /// with one block each would keep out every other.
+    /// with one block each would keep out every other. Beyond [`MAX_KEPT_BLOCK_COUNT`], it drops the longest path.
     pub fn take_confirmed(&mut self, replica: &Replica) -> Vec<(ChargerId, Accusation)> {
         let mut confirmed = Vec::new();
         for open in std::mem::take(&mut self.open_searches) {
@@ -150,6 +152,11 @@ impl VotePaths {
             }
         }
         self.open_searches.retain(|open| !self.paths.contains_key(&open.search.pair.signer));
+        while self.paths.values().map(Vec::len).sum::<usize>() > MAX_KEPT_BLOCK_COUNT
+            && let Some(longest_path) = self.paths.values_mut().max_by_key(|blocks| blocks.len())
+        {
+            *longest_path = Vec::new();
+        }
         if self.open_searches.len() > MAX_SEARCH_COUNT
             && let Some(index) =
                 (0..MAX_SEARCH_COUNT).min_by_key(|&index| self.open_searches[index].search.blocks.len())

@@ -218,6 +218,23 @@ impl Replica {
         }
     }
 
+    /// Like [`Self::reapply_records`], for the public records among about `max_bytes` of those from `next_number` on, which
+    /// it advances. Returns whether none remain.
+    pub(crate) fn reapply_public_records(&mut self, next_number: &mut RecordNumber, mut max_bytes: usize) -> bool {
+        let start = *next_number;
+        for number in self.records.held.clone().into_iter().flat_map(|run| run.start.max(start)..run.end) {
+            if max_bytes == 0 {
+                return false;
+            }
+            if let Some(record) = self.read_record(number) {
+                max_bytes = max_bytes.saturating_sub(record.value.measure_stored_bytes());
+                self.apply_public_record(&record);
+            }
+            *next_number = number + 1;
+        }
+        true
+    }
+
     /// Applies the held records again that are under a key which is not in `old_keys`. Returns whether there are any.
     pub(crate) fn reapply_rekeyed_records(&mut self, old_keys: &BTreeSet<KeyId>) -> bool {
         let keys = self.get_ledger_keys().get_changed_keys().keys();

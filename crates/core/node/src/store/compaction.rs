@@ -13,7 +13,6 @@ use cowbridge_storage::StorageError;
 
 use super::journal::{JOURNAL_FILE, Journal, name_journal};
 use super::snapshot::{LOGS_PER_FRAME, SNAPSHOT_FILE, STAGED_SNAPSHOT_FILE, SnapshotCodec};
-use super::store_version::select_store_version;
 use super::{Convictions, Store};
 use crate::replica::{AccountEvictor, Archiver};
 use crate::{NodeError, Replica};
@@ -106,11 +105,10 @@ impl Compactor<'_> {
         let is_journal_full = (self.store.journal.journal_bytes.checked_sub(max_journal_bytes))
             .is_some_and(|excess_bytes| excess_bytes >= self.store.measure_unreplicated_entries(self.replica));
         let journal = &mut self.store.journal;
-        let is_outdated = journal.snapshot_version.is_some_and(|version| version < select_store_version(self.replica));
         // Only a snapshot makes such a change durable, so the commit cannot return without one. It supersedes a
         // compaction in progress, whose frames may predate the change.
         let is_forced = std::mem::take(&mut journal.is_snapshot_due) || has_evicted;
-        let is_snapshot = is_forced || is_journal_full || is_outdated;
+        let is_snapshot = is_forced || is_journal_full || journal.is_snapshot_outdated(self.replica);
         let is_due = is_snapshot
             || journal.journal_bytes >= journal.archiving_offset + max_journal_bytes / ARCHIVINGS_PER_SNAPSHOT;
         if is_forced || is_due && journal.compaction.is_none() {
@@ -166,7 +164,11 @@ impl Compactor<'_> {
 
     /// The header lists every held record as archived, so it is encoded in the step that archives the last one.
     fn archive_next_records(&mut self, max_bytes: usize, time: i64) -> Result<Compaction, NodeError> {
-        if !Archiver::new(self.replica).archive_records(max_bytes, time)? {
+        // An activation makes the snapshot outdated without a restart, which would have applied its records again.
+        let journal = &mut self.store.journal;
+        let is_applied = !journal.is_snapshot_outdated(self.replica)
+            || self.replica.reapply_public_records(&mut journal.reapplied_end, max_bytes);
+        if !is_applied || !Archiver::new(self.replica).archive_records(max_bytes, time)? {
             return Ok(Compaction::ArchiveRecords);
         }
         self.replica.get_data_disk_mut().truncate(STAGED_SNAPSHOT_FILE, 0).map_err(name_staged_snapshot)?;

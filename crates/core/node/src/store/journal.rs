@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cowbridge_protocol::codec::encode;
-use cowbridge_protocol::{ChargerId, Evidence, Record, Segment, SegmentReader, SegmentWriter};
+use cowbridge_protocol::{ChargerId, Evidence, Record, RecordNumber, Segment, SegmentReader, SegmentWriter};
 use cowbridge_storage::StorageError;
 use cowbridge_storage::frames::{encode_frame, read_next_frame};
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,8 @@ pub(super) struct Journal {
     pub snapshot_bytes: u64,
     /// `None` without a snapshot.
     pub snapshot_version: Option<u16>,
+    /// The records before it have been applied again for the snapshot that replaces an outdated one.
+    pub reapplied_end: RecordNumber,
     /// The journal has a torn or damaged end, which the next write removes.
     has_invalid_suffix: bool,
 }
@@ -44,6 +46,10 @@ pub(super) struct Journal {
 impl Journal {
     pub fn new(snapshot_bytes: u64, snapshot_version: Option<u16>, journal_bytes: u64) -> Self {
         Self { snapshot_bytes, snapshot_version, journal_bytes, ..Self::default() }
+    }
+
+    pub fn is_snapshot_outdated(&self, replica: &Replica) -> bool {
+        self.snapshot_version.is_some_and(|version| version < select_store_version(replica))
     }
 }
 
@@ -150,6 +156,7 @@ impl Store {
         let has_invalid_suffix = journal_bytes < get_size(JOURNAL_FILE)?;
         self.journal = Journal {
             is_snapshot_due: is_salvaged || is_upgrade,
+            reapplied_end: if is_upgrade { RecordNumber::MAX } else { 0 },
             archiving_offset,
             has_invalid_suffix,
             ..Journal::new(snapshot_bytes, snapshot_version, journal_bytes)

@@ -1,15 +1,13 @@
 //! Accounts that have moved from memory to the archive.
 
-use std::sync::LazyLock;
-
-use cowbridge_harness::{Cooperative, DRIVER_COUNT, Founding, Machine};
+use cowbridge_harness::{Cooperative, DRIVER_COUNT, Machine};
 use cowbridge_ledger::{Account, Authorizations, Violation};
 use cowbridge_node::{ARCHIVE_FILE, SNAPSHOT_FILE};
-use cowbridge_office::FormatActivation;
-use cowbridge_protocol::{ChargerId, DriverId, Entry, LedgerFormat, Operation, codec};
+use cowbridge_protocol::{ChargerId, DriverId, Entry, Operation, codec};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
 
 use crate::disks::sign_filler_records;
+use crate::format_activation::{activate_format, found_at_format_3};
 
 const SELLER: ChargerId = ChargerId(0);
 const EVICTING_CHARGER: usize = 1;
@@ -163,18 +161,6 @@ fn shows_balance(cooperative: &Cooperative, file: &str) -> bool {
     assert!(!contents.is_empty(), "file={file} is empty");
     let encodings = [codec::encode(&escrow_wh), escrow_wh.to_le_bytes().into()];
     encodings.iter().any(|bytes| contents.windows(bytes.len()).any(|window| window == bytes))
-}
-
-/// Returns a cooperative that release 0.4.0 has founded.
-fn found_at_format_3() -> Cooperative {
-    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(4).with_format(LedgerFormat::VERSION_3));
-    Cooperative::new(&FOUNDING)
-}
-
-fn activate_format(cooperative: &mut Cooperative) {
-    assert!(FormatActivation::new(&mut cooperative.office).activate_format(true, 0).unwrap());
-    cooperative.send_courier_to_office();
-    cooperative.converge();
 }
 
 #[test]

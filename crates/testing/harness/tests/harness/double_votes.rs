@@ -7,18 +7,19 @@ use cowbridge_charger::BlockingContact;
 use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, Founding, derive_key};
 use cowbridge_protocol::{
-    Accusation, Attestation, ChargerId, Claim, Evidence, LogClaims, MAX_ENTRY_BYTES, Path, Proof, SectionDraft,
-    SegmentWriter, Side, Statement, StatementDraft, VerifyError,
+    Accusation, Attestation, BLOCK_LENGTH, ChargerId, Claim, Evidence, LogClaims, MAX_ENTRY_BYTES, Path, Proof,
+    SectionDraft, SegmentWriter, Side, Statement, StatementDraft, VerifyError,
 };
+use cowbridge_storage::Disk;
 use cowbridge_sync::{Link, Message, WireVersions};
 
-static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(6));
-const BYZANTINE_VALIDATOR: ChargerId = ChargerId(3);
-const FORKING_ORIGIN: ChargerId = ChargerId(4);
+pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(6));
+pub const BYZANTINE_VALIDATOR: ChargerId = ChargerId(3);
+pub const FORKING_ORIGIN: ChargerId = ChargerId(4);
 const OTHER_ORIGIN: ChargerId = ChargerId(5);
 
-struct Fixture {
-    cooperative: Cooperative,
+pub struct Fixture {
+    pub cooperative: Cooperative,
     counter: u32,
     /// Each such section adds about 2 kB to a statement.
     padding_section_count: u32,
@@ -26,7 +27,7 @@ struct Fixture {
 
 impl Fixture {
     /// Charger 0 holds `branches`.
-    fn new(branches: &[&Branch], padding_section_count: u32) -> Self {
+    pub fn new(branches: &[&Branch], padding_section_count: u32) -> Self {
         let mut cooperative = Cooperative::new(&FOUNDING);
         cooperative.send_courier(ChargerId(0));
         for branch in branches {
@@ -36,7 +37,7 @@ impl Fixture {
     }
 
     /// Gives charger 0 a statement of the Byzantine validator, and then `branch` if it asks for one.
-    fn deliver_claims(&mut self, logs: Vec<LogClaims>, branch: &Branch) {
+    pub fn deliver_claims(&mut self, logs: Vec<LogClaims>, branch: &Branch) {
         self.counter += 1;
         let quorum_set = &QuorumSet::new_flat(3, ChargerId::range(0..4));
         let padding_set = &QuorumSet::new_flat(1, (0..1_000).map(|index| ChargerId(index + index % 2 * 4_000)));
@@ -57,21 +58,21 @@ impl Fixture {
     }
 
     /// Returns whether each honest validator has convicted the Byzantine one, after they have gossiped.
-    fn list_convictions(&mut self) -> [bool; 3] {
+    pub fn list_convictions(&mut self) -> [bool; 3] {
         self.cooperative.gossip_among(&[0, 1, 2].map(ChargerId));
         [0, 1, 2].map(|index| self.cooperative.machines[index].get_node().get_evidence().contains_key(&ChargerId(3)))
     }
 }
 
 /// Returns a branch with one valid entry, and then `large_entry_count` entries of the greatest size.
-fn create_branch(log: ChargerId, variant: u8, large_entry_count: u32) -> Branch {
+pub fn create_branch(log: ChargerId, variant: u8, large_entry_count: u32) -> Branch {
     let mut branch = Branch::new(&FOUNDING, log);
     branch.append_filler(1, variant);
     (0..large_entry_count).for_each(|_| branch.append_bytes(&[0xff; MAX_ENTRY_BYTES], &[]));
     branch
 }
 
-fn describe_log(log: ChargerId, claims: &[(Side, Claim)], is_single: bool) -> LogClaims {
+pub fn describe_log(log: ChargerId, claims: &[(Side, Claim)], is_single: bool) -> LogClaims {
     let find_claim = |side| claims.iter().find(|claim| claim.0 == side).map(|claim| claim.1);
     LogClaims { log, claims: Side::ALL.map(find_claim), is_single, ..LogClaims::default() }
 }
@@ -133,11 +134,14 @@ fn path_of_a_double_vote_spreads_over_many_short_contacts_and_restarts() {
     }
 }
 
-fn attest_claim(counter: u32, claims: &[(Side, Claim)], side: Side) -> Box<Attestation> {
+pub fn attest_echo(signer: ChargerId, counter: u32, claim: Claim) -> Box<Attestation> {
+    let side = Side::Echoed;
     let (quorum_set, logs) =
-        (&QuorumSet::new_flat(3, ChargerId::range(0..4)), vec![describe_log(FORKING_ORIGIN, claims, true)]);
-    let draft = StatementDraft { counter, sections: vec![SectionDraft { quorum_set, logs }], ..Default::default() };
-    let statement = Statement::sign(FOUNDING.get_directory(), &derive_key("charger", 0), &draft).as_bytes().to_vec();
+        (&QuorumSet::new_flat(3, ChargerId::range(0..4)), vec![describe_log(FORKING_ORIGIN, &[(side, claim)], true)]);
+    let draft =
+        StatementDraft { signer, counter, sections: vec![SectionDraft { quorum_set, logs }], ..Default::default() };
+    let statement =
+        Statement::sign(FOUNDING.get_directory(), &derive_key("charger", signer.0), &draft).as_bytes().to_vec();
     Attestation::Statement { statement, log: FORKING_ORIGIN, side, opening: Vec::new() }.into()
 }
 
@@ -149,7 +153,7 @@ fn accusation_of_two_claims_convicts_only_if_they_conflict_whichever_blocks_the_
     for (lengths, mask) in length_pairs.flat_map(|lengths| (0..4).map(move |mask| (lengths, mask))) {
         let (shorter_index, followed_index) = (mask & 1, mask >> 1);
         let claims = [branches[shorter_index].get_claim(lengths[0]), branches[0].get_claim(lengths[1])];
-        let [shorter, longer] = [0, 1].map(|it| attest_claim(it as u32, &[(Side::Echoed, claims[it])], Side::Echoed));
+        let [shorter, longer] = [0, 1].map(|it| attest_echo(ChargerId(0), it as u32, claims[it]));
         let mut machine = Cooperative::new(&FOUNDING).machines.remove(1);
         let node = machine.charger.get_node_mut();
         node.receive_segments(&branches[followed_index].encode()).unwrap();
@@ -173,13 +177,33 @@ fn stalled_searches_keep_out_no_true_accusation() {
     for (index, branch) in branches.iter().enumerate().skip(1) {
         let is_true = index == branches.len() - 1;
         let claims = [if is_true { &branches[0] } else { branch }.get_claim(1), branch.get_claim(101)];
-        let [shorter, longer] = [0, 1].map(|it| attest_claim(it as u32, &[(Side::Echoed, claims[it])], Side::Echoed));
+        let [shorter, longer] = [0, 1].map(|it| attest_echo(ChargerId(0), it as u32, claims[it]));
         node.receive_accusation(&Accusation::DoubleVote { shorter, longer }, &mut 1).unwrap();
         for block in Vec::from_iter(branch.list_blocks()).into_iter().rev().take(if is_true { 2 } else { 1 }) {
             node.receive_branches(&SegmentWriter::encode_all([block])).unwrap();
         }
         assert_eq!(node.get_evidence().contains_key(&ChargerId(0)), is_true, "index={index}");
     }
+}
+
+#[test]
+fn kept_paths_do_not_grow_with_the_number_of_convicted_signers() {
+    const LENGTH: u32 = 700 * BLOCK_LENGTH;
+    let (mut long, short) = (Branch::new(&FOUNDING, FORKING_ORIGIN), create_branch(FORKING_ORIGIN, 1, 0));
+    (0..LENGTH).for_each(|_| long.append_bytes(&[0xff], &[]));
+    let mut machine = Cooperative::new(&FOUNDING).machines.remove(1);
+    let file_sizes = [0, 2, 3, 5].map(ChargerId).map(|signer| {
+        let [shorter, longer] =
+            [short.get_claim(1), long.get_claim(LENGTH)].map(|claim| attest_echo(signer, claim.length, claim));
+        let node = machine.charger.get_node_mut();
+        node.receive_accusation(&Accusation::DoubleVote { shorter, longer }, &mut 1).unwrap();
+        node.receive_branches(&SegmentWriter::encode_all(Vec::from_iter(long.list_blocks()).into_iter().rev()))
+            .unwrap();
+        node.commit(0).unwrap();
+        assert!(node.get_evidence().contains_key(&signer), "signer={signer}");
+        machine.data.read_register("vote-paths").unwrap().len()
+    });
+    assert!(file_sizes[0] > LENGTH as usize && file_sizes[3] < 3 * file_sizes[0], "file_sizes={file_sizes:?}");
 }
 
 /// An honest validator that has echoed one branch and accepted another lists the log as stopped, or singly.
@@ -194,7 +218,7 @@ fn accept_of_a_stopped_or_single_log_is_no_echo() {
         let statement =
             Statement::sign(FOUNDING.get_directory(), &derive_key("charger", 0), &draft).as_bytes().to_vec();
         let proof = Proof::Conflict {
-            shorter: attest_claim(1, &[(Side::Echoed, echoed)], Side::Echoed),
+            shorter: attest_echo(ChargerId(0), 1, echoed),
             longer: Attestation::ImpliedEcho { statement, log: FORKING_ORIGIN, opening: vec![accepted.hash] }.into(),
             path: Path { start_hash: accepted.hash, operations: Vec::new() },
         };

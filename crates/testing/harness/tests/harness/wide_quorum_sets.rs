@@ -10,13 +10,13 @@ use cowbridge_sync::Message;
 use crate::automatic_plans::DAY_S;
 
 /// Four inner chargers, and more outer ones than a phone keeps relayed statements of.
-const CHARGER_COUNT: u32 = 4 + 140;
-const SILENT: ChargerId = ChargerId(2);
+pub const CHARGER_COUNT: u32 = 4 + 140;
+pub const SILENT: ChargerId = ChargerId(2);
 
 static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(CHARGER_COUNT));
 
 /// Charger 3 has the wide set, so the outer chargers are peripheral to the others. One sale is pending at charger 0.
-fn create_cooperative() -> Cooperative {
+pub fn create_cooperative() -> Cooperative {
     let mut cooperative = Cooperative::new(&FOUNDING);
     for (id, machine) in ChargerId::enumerate(&mut cooperative.machines) {
         machine.policy = match id {
@@ -32,14 +32,14 @@ fn create_cooperative() -> Cooperative {
 }
 
 /// Advances a day, visits every charger but `silent`, and returns how many sales are final at all of those.
-fn run_day(cooperative: &mut Cooperative, silent: Option<ChargerId>) -> usize {
+pub fn run_day(cooperative: &mut Cooperative, silent: Option<ChargerId>) -> usize {
     cooperative.time += 86_400;
     let visited = ChargerId::range(0..CHARGER_COUNT).filter(|&id| Some(id) != silent);
     visited.clone().for_each(|id| assert!(cooperative.send_courier(id).outcome.is_synced));
     visited.map(|id| cooperative.machines[id].list_final_payments(ChargerId(0)).len()).min().unwrap()
 }
 
-fn count_members(cooperative: &Cooperative) -> usize {
+pub fn count_members(cooperative: &Cooperative) -> usize {
     cooperative.machines[0]
         .get_node()
         .find_succession(ChargerId(0))
