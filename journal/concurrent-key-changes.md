@@ -41,5 +41,7 @@ So it needed a ledger format.
 | The office derives a wrong key from the identifier | It keeps joint keys in its secure directory, and a derivation replaces no held key |
 | Records fall back to the founding key | A log that has selected a joint key counts as holding each member |
 
+A charger that loses its data directory can still fall back to a package of 0.4.0, which selects the last member. A review by a model found that the reinstalled build then refused every sale, because no log can return to a key. It now stays under that member until the merge, and the other change's thief reads those sales.
+
 The secure file keeps its format: it lists the records of the members, and the write key is a function of that list. Every node enumerates the sets of up to four concurrent changes, so an
 entry names a joint key in the 3 bytes of any other. Naming the members in a new operation was the alternative; it would have changed the stored state of every log.

@@ -44,12 +44,12 @@ impl Node {
         self.append_operations(operations, authorizations, time)
     }
 
-    /// Moves the own log to the newest ledger key, unless it is there. The entry is under the previous key, so it has
-    /// nothing else in it.
+    /// Moves the own log to the newest ledger key, unless it has ever selected that: a fallback to release 0.4.0 leaves a
+    /// joint key, and no log can return to a key. The entry is under the previous key, so it has nothing else in it.
     pub fn select_write_key(&mut self, time: i64) -> Result<(), NodeError> {
         self.guard_keys();
-        let selected_key = self.get_own_state()?.get_key_id(u32::MAX);
-        match self.replica.get_write_key().filter(|&id| Some(id) != selected_key) {
+        let state = self.get_own_state()?;
+        match self.replica.get_write_key().filter(|&id| state.list_key_ids().all(|selected| selected != id)) {
             Some(id) => self.append_operations(vec![Operation::SelectKey(id)], &[], time).map(drop),
             None => Ok(()),
         }

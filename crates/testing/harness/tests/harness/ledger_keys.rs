@@ -313,6 +313,23 @@ fn charger_writes_under_no_joint_key_before_format_4_is_active() {
     assert!(!can_decrypt(&cooperative, THIEF, &receipt) && !can_decrypt(&cooperative, SECOND_THIEF, &receipt));
 }
 
+/// The package of release 0.4.0 knows no joint key, and selects its last member. No log can select a key twice.
+#[test]
+fn charger_sells_after_a_fallback_has_left_the_joint_key() {
+    let (mut cooperative, ids) = make_concurrent_changes(&FOUNDING, LedgerFormat::VERSION_4);
+    let (node, time) = (cooperative.machines[SELLER].charger.get_node_mut(), cooperative.time);
+    node.append_entry(vec![cowbridge_protocol::Operation::SelectKey(ids[1])], &[], time).unwrap();
+    let receipt = cooperative.buy_energy(DRIVER, SELLER, 1_000).unwrap();
+    assert!(!can_decrypt(&cooperative, SECOND_THIEF, &receipt));
+
+    gossip_everywhere(&mut cooperative);
+    assert!(LedgerKeyChanger::new(&mut cooperative.office).sign_urgent_change(cooperative.time).unwrap());
+    gossip_everywhere(&mut cooperative);
+    let receipt = cooperative.buy_energy(DRIVER, SELLER, 1_000).unwrap();
+    assert!(!can_decrypt(&cooperative, THIEF, &receipt) && !can_decrypt(&cooperative, SECOND_THIEF, &receipt));
+    assert_convergence(&mut cooperative);
+}
+
 #[test]
 fn office_opens_a_snapshot_whose_header_predates_the_change() {
     reopen_office_after_changes_during_a_snapshot(|cooperative| report_theft(cooperative, THIEF));
