@@ -39,8 +39,9 @@ and are coarse.
 | Late start, wrong clock, undated statuses | Billed unless a status showed a new car | Refused |
 | Pause with an unchanged register | Unlimited | `maximum_pause_s` |
 
-No maximum pause both bounds a false pause by the payment and lets a car wait. Two hours end an overnight timer, but return
-its payment; twelve would exceed any battery, and so bound nothing.
+No maximum pause both bounds a false pause by the payment and lets a car wait. The first default was two hours. That stops every
+car on an overnight timer at a correct station, which 0.4.0 charged, and it cannot be raised before the upgrade. The default is
+now twelve hours. That exceeds any battery, so a false pause costs the cooperative up to one battery, and ends with a flag.
 
 A wrong guess: that the status `Suspended` need never take back a downtime. A correct car whose queue precedes its status was
 then stopped. The pause now dates from the queue's last rise, if there is one.

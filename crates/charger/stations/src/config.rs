@@ -34,7 +34,7 @@ pub struct Config {
     #[serde(default = "get_default::<86_400>")]
     pub offline_timeout_s: u32,
     /// Time that a transaction may pause without new energy. It limits the loss if the station reports a false pause.
-    #[serde(default = "get_default::<7_200>")]
+    #[serde(default = "get_default::<43_200>")]
     pub maximum_pause_s: u32,
     pub stations: Vec<StationConfig>,
 }

@@ -9,7 +9,7 @@ use crate::profiles::{
     advance_silent_pause, create_charging_station, is_stopped_after_outage, send_queued, send_undated_status,
 };
 
-const MAXIMUM_PAUSE_S: u64 = 7_200;
+const MAXIMUM_PAUSE_S: u64 = 43_200;
 
 /// The register is frozen, so the readings are those of a true pause.
 #[test]
@@ -23,7 +23,7 @@ fn station_that_falsely_reports_a_pause_is_stopped_after_the_maximum_pause() {
         harness.restart();
         harness.send_charging_state("Charging");
         harness.send_charging_state("SuspendedEV");
-        harness.send_readings([1_100; 419]);
+        harness.send_readings([1_100; 4_019]);
         assert!(!harness.has_remote_stop());
         harness.send_readings([1_100; 2]);
         assert!(harness.has_remote_stop());

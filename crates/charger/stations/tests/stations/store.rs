@@ -37,7 +37,7 @@ fn state_is_saved_in_the_format_of_release_0_4_0() {
 
     let mut harness = Harness::new_started(Version::V16, 5_000);
     harness.send_status("SuspendedEV");
-    harness.advance_time(7_201);
+    harness.advance_time(43_201);
     assert_eq!(harness.list_flags(), [Flag::PauseExceeded]);
     harness.restart();
     assert_eq!(harness.list_flags(), []);
