@@ -100,7 +100,10 @@ impl Wallet {
             let total_wh = totals.get_total_wh(charger);
             let row = rows.get(&charger);
             let credit_wh = row.map_or(total_wh.into(), |row| row.compute_net_wh(total_wh) + i64::from(row.debt_wh));
-            (charger, clamp_amount(cancelled_wh - credit_wh))
+            // A replacement grant also covers the final transfers to the charger, which its row does not count.
+            let incoming = row.iter().flat_map(|row| &row.incoming).filter(|it| it.is_final && is_reported(it.source));
+            let incoming_wh = incoming.map(|transfer| i64::from(transfer.amount_wh)).sum::<i64>();
+            (charger, clamp_amount(cancelled_wh - credit_wh - incoming_wh))
         };
         let replaced = totals.cancelled_wh.iter().filter(|&(&charger, &amount_wh)| charger != RESERVE && amount_wh > 0);
         let mut voids_wh = BTreeMap::from_iter(replaced.map(compute_void_wh));

@@ -145,3 +145,32 @@ fn no_report_adds_a_void_transfer_to_the_credit_that_has_replaced_it() {
         }
     }
 }
+
+#[test]
+fn replaced_transfer_to_a_stopped_charger_voids_no_final_transfer_from_it() {
+    const STOPPED: ChargerId = ChargerId(3);
+    let (incoming_wh, outgoing_wh) = (10_000, 30_000);
+    let build_row = |sent_wh, transfer: Option<(ChargerId, u32)>| AccountRow {
+        log_length: 1,
+        escrow_wh: OPENING_WH - sent_wh,
+        deposited_wh: OPENING_WH,
+        incoming: Vec::from_iter(transfer.map(|(log, amount_wh)| IncomingTransfer {
+            source: EntryId { log, sequence: 0 },
+            amount_wh,
+            is_final: true,
+        })),
+        ..AccountRow::default()
+    };
+    let rows = [
+        (HOME, build_row(incoming_wh, None)),
+        (STOPPED, AccountRow { is_stopped: true, ..build_row(outgoing_wh, Some((HOME, incoming_wh))) }),
+        (DESTINATION, build_row(0, Some((STOPPED, outgoing_wh)))),
+    ];
+    let totals_wh = vec![(ChargerId(1), 2 * OPENING_WH + incoming_wh - outgoing_wh)];
+    let grant = Grant { driver: DriverId(0), kind: GrantKind::Replacement { stranded_at: STOPPED }, totals_wh };
+    let grants = GrantList { grants: [(0, grant)].into(), record_end: 1, is_exhaustive: true };
+    let mut cooperative = Cooperative::default();
+    receive_report(&mut cooperative, HOME, AccountReport { rows: rows.into(), grants, ..AccountReport::default() });
+    let balance = cooperative.phones[0].get_balance(cooperative.time);
+    assert_eq!((balance.get_total_wh(), balance.stranded), (4 * i64::from(OPENING_WH), Vec::new()));
+}
