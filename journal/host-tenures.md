@@ -41,6 +41,10 @@ tenure that contains its time, even if the payee is the same on both sides: an e
 therefore only adds a tenure of the same payee, and nothing has to be matched. A payout correction is not booked from its
 record, which has no amount; the record dates it once the treasurer repeats its reference.
 
+A close leaves no record, so a restored office has a lost period's earnings in its open one. A returned reassignment first moved those
+too: Inn was owed 5.43 instead of 3.33, of which the former host had been paid 2.10. It now states the last sale and correction
+of closed periods, and neither it nor a later reassignment moves them. A lost reassignment that no phone has carried cannot say so.
+
 Events are ordered by the office's clock. A restored office whose clock is behind a lost event can order the two wrongly.
 Records of 0.4.0 have no events, so such a lost change needs its `first_entry`.
 

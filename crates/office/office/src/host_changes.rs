@@ -23,9 +23,19 @@ pub enum HostEventKind {
     Position { handover_time: i64, first_sequence: u32 },
     /// The tenures of `former_payee` that have ended at `handover_times` belong to `payee`. A tenure that returns after a
     /// restore is not among them, because the treasurer has not seen it.
-    Reassignment { former_payee: String, payee: String, handover_times: Vec<i64> },
+    Reassignment { former_payee: String, payee: String, handover_times: Vec<i64>, closed: ClosedEarnings },
     /// The payout correction `reference` belongs to the host at the time of the event.
     PayoutCorrection { reference: String },
+}
+
+/// The earnings of a charger that closed periods have fixed. No later reassignment moves them, even if a restore has
+/// lost the close.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ClosedEarnings {
+    /// The first entry after the last sale.
+    pub end_sequence: u32,
+    /// The time of the event of the last payout correction.
+    pub correction_time: i64,
 }
 
 impl Office {

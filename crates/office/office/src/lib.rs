@@ -51,7 +51,7 @@ use debts::Debts;
 pub use debts::{FORGIVENESS_GRANT, LimitedAdvances};
 pub use duties::{Duty, DutyKind, DutyOutcome, Hold, LedgerDuty, list_duties};
 pub use error::OfficeError;
-pub use host_changes::{HostEvent, HostEventKind};
+pub use host_changes::{ClosedEarnings, HostEvent, HostEventKind};
 pub use late_sales::{AcceptedSale, LateEntries, LateSale, LateSales};
 pub use ledger_key::{LedgerKeyChanger, LedgerKeyStatus};
 pub use memory_lease::MemoryLease;

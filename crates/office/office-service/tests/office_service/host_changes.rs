@@ -879,3 +879,34 @@ fn correction_that_is_repeated_after_a_later_host_change_goes_to_the_former_host
     });
     assert_eq!(payouts_minor, [[50_000, 0]; 3]);
 }
+
+/// Dairy earns 3.00 and a correction of 10.00 in a period whose close is lost, and then 1.50 and 20.00, which Inn takes.
+#[test]
+fn reassignment_moves_no_earnings_of_a_period_whose_close_is_lost() {
+    let correct_payout = |cooperative: &Cooperative, amount_minor: i32| {
+        let correction = Correction { reference: format!("R{amount_minor}"), reason: "rent".into() };
+        cooperative.call(CorrectPayout { charger: "C5".into(), amount_minor, correction });
+    };
+    for (is_repeated, is_record_back_first) in [(false, false), (true, false), (true, true)] {
+        let mut cooperative = create_cooperative();
+        cooperative.back_up_office();
+        for (energy_wh, amount_minor) in [(10_000, 1_000), (5_000, 2_000)] {
+            close_period(&cooperative);
+            cooperative.charge_car(0, 5, energy_wh);
+            correct_payout(&cooperative, amount_minor);
+            cooperative.spread_updates();
+        }
+        correct_host(&cooperative, "Inn");
+        cooperative.spread_updates();
+        assert_eq!(close_period(&cooperative), [1_300, 2_150]);
+        cooperative.advance_time(DAY_S);
+        cooperative.restore_on_new_machine();
+        is_record_back_first.then(|| cooperative.spread_updates());
+        [1_000, 2_000].into_iter().for_each(|amount_minor| correct_payout(&cooperative, amount_minor));
+        is_repeated.then(|| correct_host(&cooperative, "Inn"));
+        cooperative.spread_updates();
+        cooperative.call(Resume::default());
+        let case = format!("is_repeated={is_repeated} is_record_back_first={is_record_back_first}");
+        assert_eq!(close_period(&cooperative), [1_300, 2_150], "{case}");
+    }
+}

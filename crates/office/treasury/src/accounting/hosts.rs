@@ -93,6 +93,7 @@ impl<'a> Hosts<'a> {
                 former_payee: former_payee.clone(),
                 payee: payee.clone(),
                 handover_times,
+                closed: tenures.find_closed_earnings(charger)?,
             })?;
             earned_minor -= sum_earnings_minor()?;
         }
@@ -170,6 +171,7 @@ impl<'a> Hosts<'a> {
         // A reading also ends the earlier tenures, whatever their dates say.
         let last_ended = hosts.iter().rposition(|host| host.basis == Basis::Reading && !ends_later(host));
         let host = hosts[last_ended.map_or(0, |index| index + 1)..].iter().find(|host| ends_later(host));
+        let get_payee = |host| Tenures::new(self.treasury).get_sale_payee(host, session.sequence);
         if is_late_close {
             // A charger that had no host at the close has the recipient of its late statement.
             let sql = "SELECT period, coalesce(payee, (
@@ -182,10 +184,11 @@ impl<'a> Hosts<'a> {
                 let Some(host) = host.filter(|host| host.period <= period) else { return Ok(payee) };
                 let sql =
                     "SELECT payee FROM host_corrections WHERE former_host = ? AND period > ? ORDER BY period LIMIT 1";
-                return Ok(self.treasury.find_row(sql, (host.id, period))?.or_else(|| Some(host.payee.clone())));
+                let paid_payee = self.treasury.find_row(sql, (host.id, period))?;
+                return paid_payee.map_or_else(|| get_payee(host), Ok).map(Some);
             }
         }
-        Ok(host.map(|host| host.payee.clone()))
+        host.map(get_payee).transpose()
     }
 
     /// Returns the host that was credited with a booked session whose close came later, or `None` for the only one.

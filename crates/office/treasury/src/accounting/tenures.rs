@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use cowbridge_office::{HostEvent, HostEventKind, Office};
+use cowbridge_office::{ClosedEarnings, HostEvent, HostEventKind, Office};
 use cowbridge_protocol::{ChargerId, RecordNumber};
 use serde::{Deserialize, Serialize};
 
@@ -91,6 +91,22 @@ impl<'a> Tenures<'a> {
         let sql = "SELECT time, kind FROM host_events WHERE charger = ? ORDER BY time, kind";
         let rows: Vec<(i64, String)> = self.treasury.query_rows(sql, [charger])?;
         rows.into_iter().map(|(time, kind)| Ok(HostEvent { time, kind: serde_json::from_str(&kind)? })).collect()
+    }
+
+    pub(crate) fn find_closed_earnings(self, charger: ChargerId) -> Result<ClosedEarnings> {
+        self.treasury.query_row(
+            "SELECT coalesce((SELECT sequence + 1 FROM sessions NOT INDEXED WHERE charger = ?1 AND period NOT IN open_period
+                              ORDER BY sequence DESC LIMIT 1), 0) AS end_sequence,
+                    coalesce((SELECT max(time) FROM host_events WHERE charger = ?1 AND kind ->> '$.PayoutCorrection.reference' IN (
+                                  SELECT reference FROM payout_corrections WHERE period NOT IN open_period)), 0) AS correction_time",
+            [charger],
+        )
+    }
+
+    /// Returns the payee of the entry `sequence` of `tenure`.
+    pub(crate) fn get_sale_payee(self, tenure: &Tenure, sequence: u32) -> Result<String> {
+        let sql = "SELECT payee FROM replaced_payees WHERE former_host = ? AND end_sequence > ? ORDER BY time";
+        Ok(self.treasury.find_row(sql, (tenure.id, sequence))?.unwrap_or_else(|| tenure.payee.clone()))
     }
 
     /// Applies an event that follows all others of `charger`, and returns it for the office to sign.
@@ -197,12 +213,20 @@ impl<'a> Tenures<'a> {
         let events = self.list_events(charger)?;
         for tenure in self.list_tenures(charger)? {
             let (mut payee, mut reading) = (&tenure.original_payee, None);
+            let (mut end_sequence, mut correction_time) = (0, 0);
+            self.treasury.execute("DELETE FROM replaced_payees WHERE former_host = ?", [tenure.id])?;
             for event in events.iter().filter(|event| event.time > tenure.handover_time) {
                 match &event.kind {
-                    HostEventKind::Reassignment { former_payee, payee: new, handover_times }
-                        if former_payee == payee && handover_times.contains(&tenure.handover_time) =>
-                    {
-                        payee = new
+                    HostEventKind::Reassignment { former_payee, payee: new, handover_times, closed } => {
+                        // One that a restored office has signed may know fewer closes than an earlier one.
+                        end_sequence = closed.end_sequence.max(end_sequence);
+                        correction_time = closed.correction_time.max(correction_time);
+                        if former_payee == payee && handover_times.contains(&tenure.handover_time) {
+                            let row = (tenure.id, event.time, payee, end_sequence, correction_time);
+                            self.treasury
+                                .execute("INSERT OR IGNORE INTO replaced_payees VALUES (?, ?, ?, ?, ?)", row)?;
+                            payee = new
+                        }
                     }
                     &HostEventKind::Position { handover_time, first_sequence } => {
                         reading = (handover_time == tenure.handover_time).then_some(first_sequence).or(reading)
@@ -242,9 +266,12 @@ impl<'a> Tenures<'a> {
             self.treasury.execute(sql, (charger, reference))?;
             if let Some(tenure) = tenures.iter().find(|tenure| tenure.handover_time > time) {
                 let sql =
+                    "SELECT payee FROM replaced_payees WHERE former_host = ? AND correction_time >= ? ORDER BY time";
+                let payee = self.treasury.find_row(sql, (tenure.id, time))?.unwrap_or_else(|| tenure.payee.clone());
+                let sql =
                     "INSERT INTO former_host_earnings SELECT period, charger, ?, NULL, reference, 0, 0, amount_minor, 0
                            FROM payout_corrections WHERE period IN open_period AND charger = ? AND reference = ?";
-                self.treasury.execute(sql, (&tenure.payee, charger, reference))?;
+                self.treasury.execute(sql, (payee, charger, reference))?;
             }
         }
         Ok(())

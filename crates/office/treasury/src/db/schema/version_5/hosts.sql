@@ -14,6 +14,12 @@ ALTER TABLE former_hosts ADD COLUMN handover_time INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE former_hosts ADD COLUMN original_payee TEXT NOT NULL DEFAULT '';
 UPDATE former_hosts SET handover_time = rowid, original_payee = payee;
 
+-- The payee that a reassignment has replaced, and the `ClosedEarnings` that it keeps. Derived from `host_events`.
+CREATE TABLE replaced_payees (
+    former_host INTEGER NOT NULL, time INTEGER NOT NULL, payee TEXT NOT NULL, end_sequence INTEGER NOT NULL,
+    correction_time INTEGER NOT NULL, PRIMARY KEY (former_host, time)
+) STRICT, WITHOUT ROWID;
+
 -- `kind` is the JSON of a `HostEventKind`.
 CREATE TABLE host_events (
     charger INTEGER NOT NULL, time INTEGER NOT NULL, kind TEXT NOT NULL, PRIMARY KEY (charger, time, kind)
