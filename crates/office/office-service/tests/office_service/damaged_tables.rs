@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use crate::cooperative::{Cooperative, build_price};
 
 /// Each statement, and a part of the discrepancy that it causes. `+ 1 - 2 * x` moves an amount from one row to another.
-const DAMAGES: [(&str, &str); 15] = [
+const DAMAGES: [(&str, &str); 16] = [
     (
         "UPDATE charger_totals SET (spent_wh, delivered_wh) = (spent_wh + 80000 * (1 - 2 * charger),
          delivered_wh + 80000 * (1 - 2 * charger)) WHERE period = 2 AND tariff = 1",
@@ -30,6 +30,10 @@ const DAMAGES: [(&str, &str); 15] = [
     ("UPDATE sessions SET start_time = 0 WHERE period = 2", "sessions"),
     ("UPDATE driver_totals SET cost_minor = cost_minor + 1 - 2 * driver WHERE period = 2", "driver_totals"),
     ("UPDATE credit SET credit_minor = credit_minor + 1 - 2 * driver", "credit"),
+    (
+        "DROP TRIGGER refuse_update_journal; UPDATE journal SET amount_minor = 1 WHERE period = 2 AND kind = 'top-up'",
+        "table journal",
+    ),
     ("UPDATE receivables SET member = 'M0'", "credit"),
     (
         "UPDATE payments SET (amount_minor, value_minor) = (amount_minor + 7 - 2 * id, value_minor + 7 - 2 * id) WHERE id > 2",
@@ -66,7 +70,8 @@ fn damage_that_leaves_the_totals_equal_is_a_discrepancy() {
         let cooperative = create_cooperative();
         assert!(cooperative.reconcile_books().is_balanced);
         let database = rusqlite::Connection::open(cooperative.get_directory().get_database_path()).unwrap();
-        assert!(database.execute(sql, []).unwrap() > 0, "{sql}");
+        database.execute_batch(sql).unwrap();
+        assert!(database.changes() > 0, "{sql}");
         for _ in 0..2 {
             let texts = Vec::from_iter(cooperative.reconcile_books().discrepancies.iter().map(ToString::to_string));
             assert!(texts.iter().any(|text| text.contains(expected_text)), "{sql}: {texts:?}");

@@ -17,6 +17,15 @@ const OPEN_SESSIONS_SQL: &str = "
     UNION ALL SELECT charger, sequence, driver, start_time, tariff, 0, -returned_wh, -returned_minor, -returned_vat_minor
     FROM sessions WHERE close_period IN open_period AND close_period > period";
 
+/// The accounts whose change in the open period is not the sum of their journal entries.
+const DIFFERENT_ACCOUNTS_SQL: &str = "
+    WITH sums AS MATERIALIZED (
+        SELECT debit, credit, sum(amount_minor) AS amount_minor FROM journal WHERE period IN open_period GROUP BY debit, credit)
+    SELECT 'account=' || account FROM (
+        SELECT debit AS account, amount_minor FROM sums UNION ALL SELECT credit, -amount_minor FROM sums
+        UNION ALL SELECT account, -change_minor FROM account_totals WHERE period IN open_period)
+    GROUP BY account HAVING sum(amount_minor) != 0";
+
 /// The sums of the open period's rows of `sessions`.
 #[derive(Default)]
 struct SessionSums {
@@ -109,7 +118,7 @@ impl<'a> Auditor<'a> {
         Ok(())
     }
 
-    /// Reads every session and payment of the open period, and computes every member's position again.
+    /// Reads every session, payment and journal entry of the open period, and computes every member's position again.
     pub fn check_rows(self) -> Result<Vec<Discrepancy>> {
         let sums = self.sum_sessions()?;
         let sql = "SELECT driver, delivered_wh, cost_minor, vat_minor, checksum % ? FROM driver_totals WHERE period IN open_period";
@@ -131,6 +140,7 @@ impl<'a> Auditor<'a> {
             describe_damage("sessions", "driver_totals", drivers.collect()),
             describe_damage("charger_totals", "sessions", chargers.collect()),
             describe_damage("payments", "the journal", self.treasury.query_rows(sql, [])?),
+            describe_damage("journal", "account_totals", self.treasury.query_rows(DIFFERENT_ACCOUNTS_SQL, [])?),
             describe_damage("credit", "the members' positions", self.list_different_members()?),
         ];
         Ok(discrepancies.into_iter().flatten().collect())
