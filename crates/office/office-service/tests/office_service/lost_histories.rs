@@ -79,6 +79,7 @@ fn strip_number(reference: &str) -> &str {
 fn run_history(seed: u64) {
     let (mut cooperative, mut random) = (create_cooperative(), ChaCha8Rng::seed_from_u64(seed));
     let (mut decisions, mut credited_days, backup_step) = (Vec::new(), Vec::new(), random.random_range(0..4));
+    let mut moved_days = Vec::new();
     for step in 0..10 {
         if step == backup_step {
             cooperative.back_up_office();
@@ -87,7 +88,9 @@ fn run_history(seed: u64) {
         let (member, index) = (random.random_range(0..2), random.random_range(0..credited_days.len().max(1)));
         let decision = match random.random_range(0..4) {
             0 if !credited_days.is_empty() => Decision::ChargeBack { day: credited_days.swap_remove(index) },
-            1 if !credited_days.is_empty() => Decision::Move { day: credited_days[index], member },
+            1 if !credited_days.is_empty() => {
+                Decision::Move { day: *moved_days.push_mut(credited_days[index]), member }
+            }
             _ => {
                 credited_days.push(step + 1);
                 Decision::Import { day: step + 1, amount: 4 * random.random_range(1..5), member }
@@ -108,6 +111,10 @@ fn run_history(seed: u64) {
     }
     cooperative.spread_updates();
     let case = format!("seed={seed}, return_index={return_index}, decisions={decisions:?}");
+    let is_moved = |id: &str| moved_days.iter().any(|day| id.ends_with(&format!("/C/{day}")));
+    for Grant { record, .. } in cooperative.call(ListUnmatchedGrants) {
+        assert!(is_moved(&transactions[&record].1), "record={record} has no exact match: {case}");
+    }
     cooperative.call(MatchSuggestedGrants);
     for Grant { record, .. } in cooperative.call(ListUnmatchedGrants) {
         let (member, id) = &transactions[&record];
