@@ -45,7 +45,7 @@ pub enum TreasuryError {
     )]
     LostPrice { reference: String, granted_wh: i64, expected_wh: i64 },
     #[error(
-        "{0} grants have no payment; import the bank files again, run `office match-grant`, or pass --write-off-unmatched"
+        "{0} grants have no payment; import the bank files again, repeat the desk top-ups, run `office match-grant`, or pass --write-off-unmatched"
     )]
     UnmatchedGrants(u32),
     #[error(

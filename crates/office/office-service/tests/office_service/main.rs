@@ -24,6 +24,7 @@ mod lost_decisions;
 mod lost_grants;
 mod lost_histories;
 mod lost_payments;
+mod lost_refunds;
 mod lost_repayments;
 mod mirrors;
 mod new_logs;

@@ -9,8 +9,8 @@ use strum::IntoStaticStr;
 
 use crate::reports::cdr::format_time;
 use crate::{
-    Account, Compensations, DAY_S, Journal, MakeGoodOutcome, MemberRow, Members, Positions, Prices, Result, Treasury,
-    TreasuryError,
+    Account, Compensations, DAY_S, Journal, LostTransfers, MakeGoodOutcome, MemberRow, Members, Positions, Prices,
+    RestoreHold, Result, Treasury, TreasuryError,
 };
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, IntoStaticStr, PartialEq)]
@@ -192,14 +192,21 @@ impl<'a> Payments<'a> {
         if member.is_closed { Err(TreasuryError::AccountClosed(key.into())) } else { Ok(member) }
     }
 
-    /// Like [`Self::get_open_member`], but a closed account takes the payment of a grant that a restore has left unpaid.
-    fn get_paying_member(self, key: &str) -> Result<MemberRow> {
-        let member = Members::new(self.treasury).get_member(key)?;
+    /// Like [`Self::get_open_member`], but a closed account takes a payment that a restore shows to be missing: that of
+    /// an unpaid grant, or during the hold an old one, while the member has a debt or an unexplained lost refund.
+    fn get_paying_member(self, new: &NewPayment, time: i64) -> Result<MemberRow> {
+        let member = Members::new(self.treasury).get_member(&new.member_id)?;
         let sql = "SELECT EXISTS (SELECT 1 FROM unpaid_grants WHERE driver = ? AND NOT is_written_off)";
-        if member.is_closed && !self.treasury.query_row::<bool>(sql, [member.driver])? {
-            return Err(TreasuryError::AccountClosed(key.into()));
+        if !member.is_closed || self.treasury.query_row(sql, [member.driver])? {
+            return Ok(member);
         }
-        Ok(member)
+        let hold = RestoreHold::new(self.treasury).load_payment_hold()?;
+        let is_new = new.booking_time.zip(hold.restore_day).is_some_and(|(time, day)| time.div_euclid(DAY_S) > day);
+        let is_missing = hold.is_active()
+            && !is_new
+            && (Positions::new(self.treasury).compute_receivable_minor(&member, time)? > 0
+                || LostTransfers::new(self.treasury).has_unexplained_refund(&member.format_key())?);
+        if is_missing { Ok(member) } else { Err(TreasuryError::AccountClosed(new.member_id.clone())) }
     }
 
     /// Returns whether this payment has been recorded, even if it is void by now. Fails if another one has its ID.
@@ -271,7 +278,7 @@ impl<'a> Payments<'a> {
     /// Converts a bank payment into energy, rounding down. Every refusal comes before the first write, so a caller may go
     /// on in the same transaction.
     pub(crate) fn book_bank_payment(self, source: Account, new: &NewPayment, time: i64) -> Result<Payment> {
-        let (&NewPayment { amount_minor, booking_time, .. }, owner) = (new, self.get_paying_member(&new.member_id)?);
+        let (&NewPayment { amount_minor, booking_time, .. }, owner) = (new, self.get_paying_member(new, time)?);
         let price = self.get_booking_price(booking_time, time)?;
         if !(1..=MAX_AMOUNT_WH.into()).contains(&(amount_minor.saturating_mul(1_000) / price)) {
             return Err(TreasuryError::AmountOutOfRange { amount_minor });

@@ -9,8 +9,8 @@ use crate::accounting::journal::EntryBuilder;
 use crate::accounting::payments::Payment;
 use crate::accounting::withholdings::Withholdings;
 use crate::{
-    Account, ChargerIndex, Correction, Currency, DAY_S, Journal, Periods, Prices, Result, Treasury, TreasuryError,
-    format_decimal,
+    Account, ChargerIndex, Correction, Currency, DAY_S, Journal, LostTransfers, Periods, Prices, Result, Treasury,
+    TreasuryError, format_decimal,
 };
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -116,7 +116,7 @@ impl Repayment {
             let sql = "UPDATE payables SET file_id = '' WHERE file_id IS NULL AND kind = ? AND member_id IS ? AND reference IS ?";
             treasury.execute(sql, (self.kind, &self.member, &self.reference))?;
         }
-        Ok(())
+        self.member.as_ref().map_or(Ok(()), |member| LostTransfers::new(treasury).settle_paid_refunds(member))
     }
 }
 

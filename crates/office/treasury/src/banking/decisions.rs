@@ -9,7 +9,7 @@ use super::matching::Matcher;
 use super::reports::{CLERK_SOURCE, Reports};
 use super::{BankTransactionRow, BankTransactions, BankingError, Duplicates, Transfer, Transfers};
 use crate::accounting::reversals::Reversals;
-use crate::{Payments, Prices, Result, Reversal, Treasury, TreasuryError};
+use crate::{LostTransfers, Payments, Prices, Result, Reversal, Treasury, TreasuryError};
 
 #[derive(Clone, Copy)]
 pub struct Decisions<'a> {
@@ -242,14 +242,21 @@ impl<'a> Decisions<'a> {
         self.reversals.describe_payment(&payment)
     }
 
-    /// Cancels an uncollected payment, and makes its amount payable to the member.
+    /// Cancels an uncollected payment, and makes its amount payable to the member. After a restore, it also repeats the
+    /// paid refund of a payment whose later chargeback has been entered first.
     pub fn refund_payment(self, reference: &str) -> Result<Reversal> {
         let (row, reference) = self.resolve_reference(reference)?;
         match row {
             Some(mut row) if matches!(row.state, Credited | Refunded) => {
                 self.bookings.set_state(&mut row, Refunded, None)?
             }
-            Some(row) => return Err(row.reject_action("refunded")),
+            Some(row) => {
+                let payment = self.bookings.get_payment(&row)?;
+                return match LostTransfers::new(self.treasury).attribute_to_reversed_payment(&payment)? {
+                    true => self.reversals.describe_payment(&payment),
+                    false => Err(row.reject_action("refunded")),
+                };
+            }
             None => {}
         }
         self.reversals.refund_payment(&reference)

@@ -26,6 +26,7 @@ const FACTS_SQL: &str = "
             WHERE payment = id AND (unmatched_minor IS NOT NULL OR is_written_off)) AS conflicting_record,
            EXISTS (SELECT 1 FROM unpaid_grants WHERE driver = owner)
                OR EXISTS (SELECT 1 FROM missing_credit WHERE driver = owner) AS has_unpaid_credit,
+           EXISTS (SELECT 1 FROM balances WHERE driver = owner AND is_closed) AS is_account_closed,
            EXISTS (SELECT 1 FROM receivables WHERE receivables.member = member_id AND receivables.amount_minor > 0) AS has_debt
     FROM (SELECT *, coalesce((SELECT driver FROM members WHERE member_id = candidates.member_id), driver) AS owner
           FROM candidates)
@@ -48,6 +49,7 @@ struct UncollectedRow {
     has_lost_transfer: bool,
     conflicting_record: Option<RecordNumber>,
     has_unpaid_credit: bool,
+    is_account_closed: bool,
     has_debt: bool,
 }
 
@@ -185,6 +187,7 @@ impl<'a> HeldPayments<'a> {
                 has_conflicting_grant: row.conflicting_record.is_some(),
                 has_unmatched_credit: unmatched_record.is_some(),
                 fits_written_off_credit: written_off_record.is_some(),
+                is_account_closed: row.is_account_closed,
             };
             let Some(reason) = classify_payment(hold.phase, hold.restore_day, &facts) else { continue };
             let suggestion = suggestion_source.and_then(|(credit, payment)| credit.take_suggestion(&payment));

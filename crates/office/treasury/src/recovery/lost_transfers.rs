@@ -4,8 +4,13 @@
 //! them. A lost transfer is booked as a negative payable. That cancels the payout or refund in the payee's next
 //! transfer, whether it is owed already or only after its period has been closed again.
 
+use crate::accounting::payments::Payment;
+use crate::accounting::payouts::Repayment;
 use crate::banking::{AccountHolder, BankAccounts};
-use crate::{Account, Journal, Members, PayableKind, Payouts, Prices, Result, Treasury, TreasuryError};
+use crate::{Account, Journal, Members, Prices, Result, Treasury, TreasuryError};
+
+/// Selects the rows of `payables` of the member `?1`.
+const UNPAID_REFUNDS_SQL: &str = "kind = 'refund' AND member_id = ?1 AND +file_id IS NULL";
 
 #[derive(Clone, Copy)]
 pub struct LostTransfers<'a> {
@@ -52,7 +57,8 @@ impl<'a> LostTransfers<'a> {
         let (payee, member_id) = member.map_or((Some(holder.clone()), None), |member| (member.name, member.member_id));
         let sql = "INSERT INTO payables (kind, period, payee, member_id, amount_minor)
                    SELECT ?, period, ?, ?, ? FROM open_period";
-        self.treasury.execute(sql, (kind, payee, member_id, -change_minor))?;
+        self.treasury.execute(sql, (kind, payee, &member_id, -change_minor))?;
+        member_id.map_or(Ok(()), |member_id| self.settle_paid_refunds(&member_id))?;
         let entry =
             Journal::new(self.treasury).begin_entry("paid out", time).with_party(&holder).with_reference(file_id);
         entry.post(account, Account::Bank, change_minor)
@@ -60,10 +66,48 @@ impl<'a> LostTransfers<'a> {
 
     /// Returns whether lost files have paid the member more than the refunds in the books.
     pub(crate) fn has_unexplained_refund(self, member_id: &str) -> Result<bool> {
-        let mut refunds = Payouts::new(self.treasury).list_payables()?;
-        refunds
-            .retain(|payable| payable.kind == PayableKind::Refund && payable.member_id.as_deref() == Some(member_id));
-        Ok(refunds.iter().map(|payable| payable.amount_minor).sum::<i64>() < 0)
+        Ok(self.sum_unpaid_refunds_minor(member_id)? < 0)
+    }
+
+    /// Lost transfers count as negative.
+    fn sum_unpaid_refunds_minor(self, member_id: &str) -> Result<i64> {
+        self.treasury.query_row(
+            &format!("SELECT coalesce(sum(amount_minor), 0) FROM payables WHERE {UNPAID_REFUNDS_SQL}"),
+            [member_id],
+        )
+    }
+
+    /// Marks the member's refunds as paid once they add up to the lost transfers. No payment file does so, because it
+    /// has no transfer of 0, and the member's position must know which refunds are paid.
+    pub(crate) fn settle_paid_refunds(self, member_id: &str) -> Result<()> {
+        if self.sum_unpaid_refunds_minor(member_id)? != 0 {
+            return Ok(());
+        }
+        let sql = format!(
+            "UPDATE payables SET file_id = '' WHERE {UNPAID_REFUNDS_SQL}
+             AND EXISTS (SELECT 1 FROM lost_transfers WHERE kind = 'refund' AND holder = ?1)"
+        );
+        self.treasury.execute(&sql, [member_id]).map(drop)
+    }
+
+    /// Records that a lost transfer has refunded an uncollected `payment` before its chargeback, so that its member owes
+    /// the amount. Returns false, and changes nothing, unless the lost transfers that no refund explains cover it.
+    pub(crate) fn attribute_to_reversed_payment(self, payment: &Payment) -> Result<bool> {
+        let (member, refund) = (payment.format_owner(), Repayment::for_payment(payment));
+        let sql = "SELECT EXISTS (SELECT 1 FROM payables WHERE kind = 'refund' AND member_id = ? AND reference = ?)";
+        if payment.record.is_some()
+            || payment.void_kind.as_deref() != Some("charged back")
+            || self.sum_unpaid_refunds_minor(&member)? > -payment.amount_minor
+            || self.treasury.query_row(sql, (&member, &refund.reference))?
+        {
+            return Ok(false);
+        }
+        let sql = "INSERT INTO payables (kind, period, member_id, reference, amount_minor, file_id)
+                   SELECT 'refund', period, ?1, ?2, ?3, '' FROM open_period
+                   UNION ALL SELECT 'refund', period, ?1, NULL, -?3, '' FROM open_period";
+        self.treasury.execute(sql, (&member, &refund.reference, payment.amount_minor))?;
+        Repayment::for_account(member).add_amount(self.treasury, payment.amount_minor)?;
+        refund.add_amount(self.treasury, -payment.amount_minor).map(|()| true)
     }
 
     /// Fails while the bank has debited more for a lost file than the books attribute to payees.

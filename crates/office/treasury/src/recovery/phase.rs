@@ -31,6 +31,8 @@ pub enum HoldReason {
     UnmatchedGrant,
     #[error("it may be the payment of written-off credit")]
     WrittenOffGrant,
+    #[error("the account is closed, so it can only be refunded")]
+    ClosedAccount,
 }
 
 /// What shows whether the lost office can have known a payment.
@@ -58,6 +60,7 @@ pub(crate) struct PaymentFacts {
     pub has_unmatched_credit: bool,
     /// Whether its amount fits written-off credit of its member.
     pub fits_written_off_credit: bool,
+    pub is_account_closed: bool,
 }
 
 /// Returns why an uncollected payment waits, if it does. `restore_day` is the last day on which the lost office can
@@ -84,6 +87,7 @@ pub(crate) fn classify_payment(
         (payment.has_conflicting_grant, HoldReason::ConflictingGrant),
         (!is_new && payment.has_unmatched_credit, HoldReason::UnmatchedGrant),
         (!is_new && payment.fits_written_off_credit, HoldReason::WrittenOffGrant),
+        (!is_new && payment.is_account_closed, HoldReason::ClosedAccount),
         (!is_new && !is_covered_by_release, HoldReason::Restore),
     ];
     reasons.into_iter().find(|&(applies, _)| applies && !payment.is_released).map(|(_, reason)| reason)
@@ -162,6 +166,7 @@ mod tests {
             has_conflicting_grant: true,
             has_unmatched_credit: true,
             fits_written_off_credit: true,
+            is_account_closed: true,
             ..PaymentFacts::default()
         };
         assert_table(facts, None, Restore, ["....."; 4]);
