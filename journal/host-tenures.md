@@ -53,3 +53,6 @@ Records of 0.4.0 have no events, so such a lost change needs its `first_entry`.
 A date selects the payout and VAT rates, and validators cannot check it. The office can: a sale follows every grant that its log
 has cited, and precedes its own booking. The tolerance is a day. Either bound uses both the office's clock and its validators',
 because a wrong office clock alone would otherwise withhold every host's payout. Within the bounds a false date still passes.
+
+One false alarm remains. A grant that the office signs while its clock is a day or more ahead counts as a lower bound if it is booked
+late enough, so correct sales next to its deposit are withheld until `release-payout`. A load run with an error of 24 hours showed it at three chargers.

@@ -73,7 +73,7 @@ fn list_payout_alarms(treasury: &Treasury) -> anyhow::Result<Vec<Alarm>> {
     for (charger, sale_count) in MisdatedSales::new(treasury).count_undecided_sales()? {
         let message = format!(
             "The payout of {charger} is withheld, because {sale_count} of its sales have impossible dates. Check its \
-             clock, and decide the payout after the period's close"
+             clock and the office's, and decide the payout after the period's close"
         );
         alarms.push(Alarm { kind: AlarmKind::MisdatedSales, subject: charger, message });
     }

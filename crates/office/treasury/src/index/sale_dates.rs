@@ -16,7 +16,7 @@ const CLOCK_TOLERANCE_S: i64 = DAY_S;
 pub(crate) struct DateChecker<'a> {
     treasury: &'a Treasury,
     office: &'a Office,
-    /// Between the office's clock and that of its validators, so that neither alone makes a date impossible.
+    /// Between the office's clock and that of its validators, so that neither alone puts a date in the future.
     present: RangeInclusive<i64>,
     citation_times: HashMap<ChargerId, i64>,
 }
