@@ -18,6 +18,9 @@ Four more layouts failed: a batch with details, a fee column, `Adress-Status`, a
 
 **Traps.**
 
+- The first suggestions proposed `booked` for any value that no word list suspected. A treasurer who accepted them credited
+  `Af Bij` = `Af`, `+/-` = `-`, `Zahlung` = `gemahnt` and `Refund status` = `Completed`. Now only a column with a listed
+  title is classified or ignored, so a gap in a list costs a decision. Free text with a suspicious word in any cell is undecided too.
 - One row hides how many values a column has, so a column is suggested as free text only above 12 values.
 - `{date}` excludes the placeholders `0000-00-00`, `1900-01-01` and `31.12.9999`. A whole number is suggested as itself, not as
   `{positive}`, because `1` and `2` may be codes.

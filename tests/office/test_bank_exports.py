@@ -74,6 +74,38 @@ def test_suggestion_books_no_marked_row(cooperative: Cooperative) -> None:
         assert is_currency or suggestion["values"][title or "column 4"][value] != "booked"
 
 
+@pytest.mark.parametrize(
+    ("title", "paid_text", "marked_text"),
+    [
+        ("Af Bij", "Bij", "Af"),
+        ("+/-", "+", "-"),
+        ("Zahlung", "erhalten", "gemahnt"),
+        ("Statut", "Exécuté", "En attente"),
+        ("Erhalten am", "2020-01-05", ""),
+        ("Quittung", "Nr. {index}", ""),
+        ("Valuta", "2020-01-05", ""),
+        ("Annullato il", "", "2020-01-05"),
+        ("Rückerstattet", "0.00", "20.00"),
+        ("Refund status", "Failed", "Completed"),
+        ("Info", "Umsatz gebucht", "Umsatz angekündigt"),
+        ("Bemerkung", "Danke {index}", "bar zurückbezahlt"),
+    ],
+)
+def test_accepted_suggestion_credits_no_marked_row(
+    cooperative: Cooperative, title: str, paid_text: str, marked_text: str
+) -> None:
+    texts = [*(paid_text.format(index=index) for index in range(120)), marked_text]
+    export = f"date;amount;text;{title}\n"
+    export += "".join(f"{BOOKING_DATE};{1 + index};{REFERENCE};{text}\n" for index, text in enumerate(texts))
+    confirm_mapping(cooperative, "local", suggest_mapping(cooperative, export))
+    assert "is not classified" in get_import_error(cooperative, export)
+    payment_list = f"reference;member_id;amount;{title}\n"
+    payment_list += "".join(f"R{index};M1;5;{text}\n" for index, text in enumerate(texts))
+    confirm_mapping(cooperative, "list", suggest_mapping(cooperative, payment_list))
+    assert "is not classified" in get_list_error(cooperative, payment_list)
+    assert get_uncollected_minor(cooperative) == [0, 0]
+
+
 def test_word_that_seems_to_confirm_a_credit_waits_until_it_is_classified(cooperative: Cooperative) -> None:
     for index, (title, value) in enumerate(CONFIRMATIONS):
         export = f"date;amount;text;{title}\n{BOOKING_DATE};{10 + index};{REFERENCE};{value}\n"

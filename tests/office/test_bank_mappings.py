@@ -42,6 +42,9 @@ LAYOUTS = {
     "fee_column": "Completed Date,Description,Amount,Fee,Currency,State,Balance\n"
     f"{BOOKING_DATE} 09:00:00,{FIRST},40.00,0.50,CHF,COMPLETED,139.50\n"
     f"{BOOKING_DATE} 10:00:00,Monthly plan,0.00,9.99,CHF,COMPLETED,129.51\n",
+    "status_phrase": "Buchungstag;Valutadatum;Verwendungszweck;BIC (SWIFT-Code);Betrag;Waehrung;Info\n"
+    f"{SWISS_DATE};{SWISS_DATE};{FIRST};COBADEFF;40,00;CHF;Umsatz gebucht\n"
+    f"{SWISS_DATE};{SWISS_DATE};{SECOND};COBADEFF;7,00;CHF;Umsatz vorgemerkt\n",
     "negative_fees": "Datum,Status,Brutto,Gebühr,Hinweis,Saldo\n"
     f'{SWISS_DATE},Abgeschlossen,"40,00","-1,50",{FIRST},"138,50"\n'
     f'{SWISS_DATE},Abgeschlossen,"-8,00","0,00",Shop,"130,50"\n',
@@ -60,6 +63,7 @@ def test_suggested_mapping_reads_an_export_once_it_is_confirmed(cooperative: Coo
     summary = cooperative.run_office("bank", "import", "bank.csv")
     assert all("is skipped" in warning for warning in summary["warnings"])
     assert (get_uncollected_minor(cooperative), list_unmatched(cooperative)) == ([4_000, 0], [])
+    assert cooperative.run_office("reconcile")["is_balanced"]
     assert get_balances(cooperative)["bank"] == 4_000
     assert set(import_file(cooperative, LAYOUTS[layout])) == {"already_imported"}
 
@@ -152,8 +156,8 @@ def test_row_that_was_a_batch_is_booked_once_after_its_class_has_changed(coopera
 
 
 def test_file_stays_known_after_a_mapping_of_an_earlier_release_is_completed(cooperative: Cooperative) -> None:
-    export = f"date;amount;text;Währung;kind\n{BOOKING_DATE};50;{FIRST};CHF;Transfer\n"
-    save_mapping(cooperative, "date", "amount", "text", ignored_columns=["Währung", "kind"])
+    export = f"date;amount;text;Währung;Category\n{BOOKING_DATE};50;{FIRST};CHF;Transfer\n"
+    save_mapping(cooperative, "date", "amount", "text", ignored_columns=["Währung", "Category"])
     import_file(cooperative, export)
     save_mapping(cooperative, "date", "amount", "text")
     # Release 0.4.0 ended a report's digest with that of the mapping's JSON, and stored no other.

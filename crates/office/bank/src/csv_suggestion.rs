@@ -1,4 +1,6 @@
 //! Suggests a mapping from a sample file. Only this module guesses what words mean, and no import calls it.
+//!
+//! Only a column with a known title is ignored or classified, so a title or a status that the lists lack makes the file wait.
 
 use cowbridge_tables::{Table, TableError, is_known_currency, matches_currency};
 use serde::{Deserialize, Serialize};
@@ -6,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::csv_account::list_title_accounts;
 use crate::csv_balances::is_balance_title;
 use crate::csv_export::ExportReader;
-use crate::csv_values::{RowClassifier, compute_column_key};
+use crate::csv_values::{ClassifiedColumn, DATE_PATTERN, RowClassifier, compute_column_key};
 use crate::{BankError, CsvMapping, CurrencyUnit, LIST_COLUMNS, ListFormat, ValueClass};
 
-/// A new column with more values is suggested as free text, unless its title is one of `MARKER_TITLE_PARTS`.
+/// A new column with more values is free text, unless its title is one of `STATUS_TITLES`.
 const MAX_ENUMERATED_VALUE_COUNT: usize = 12;
 
 // Each list is in upper-case ASCII. Of the titles for one key, the likeliest comes first.
@@ -26,13 +28,23 @@ const ACCOUNT_TITLES: &str = "AUFTRAGSKONTO IBANAUFTRAGSKONTO OWNACCOUNT OWNIBAN
 const CURRENCY_TITLES: &str = "CURRENCY WAHRUNG WAEHRUNG WHRG CCY DEVISE";
 const FEE_TITLES: &str = "FEE FEES GEBUHR GEBUEHR";
 const DETAIL_TITLES: &str = "EINZELBETRAG IMPORTOSINGOLO INDIVIDUALAMOUNT";
-const MARKER_TITLE_PARTS: &str =
-    "STAT PAID PAYE BEZAHLT BOOKED PENDING CANCEL STORN REFUND DIRECTION SOLL DEBIT BELASTUNG TYP";
+/// Columns whose values say whether money has moved, or in which direction.
+const STATUS_TITLES: &str = "STATUS STATE BUCHUNGSSTATUS PAYMENTSTATUS ZAHLUNGSSTATUS INFO TYPE TYP BEWEGUNGSTYP \
+    DIRECTION SOLLHABEN CREDITDEBIT DEBITCREDIT CDTDBTIND GUTSCHRIFTBELASTUNG BELASTUNGGUTSCHRIFT AUSWIRKUNGAUFGUTHABEN";
+/// Columns that describe a transaction or a party.
+const DESCRIPTIVE_TITLES: &str = "VALUTA VALUTADATE VALUTADATUM VALUEDATE WERTSTELLUNG ABSCHLUSSDATUM ABSCHLUSSZEIT \
+    STARTEDDATE TIME UHRZEIT TIMEZONE ZEITZONE CATEGORY KATEGORIE LABEL PRODUCT DESCRIPTION BESCHREIBUNG FUSSNOTEN \
+    NAME FIRSTNAME LASTNAME VORNAME NACHNAME EMAIL ADDRESS ADRESSE BIC BICSWIFTCODE IBAN BALANCE SALDO NET NETTO";
+/// Columns that differ from row to row, like those of `TEXT_TITLES`.
+const FREE_TEXT_TITLES: &str = "REMARK REMARKS NOTE NOTES COMMENT BEMERKUNG BEMERKUNGEN NOTIZ DETAILS ZAHLUNGSZWECK \
+    REFERENZNUMMER ZKBREFERENZ MANDATSREFERENZ KUNDENREFERENZENDTOEND ENDTOENDID";
 const BOOKED_WORDS: &str =
     "BOOKED BOOK COMPLETED SETTLED PAID GEBUCHT ABGESCHLOSSEN BUCHUNG CRDT CREDIT GUTSCHRIFT HABEN H";
 const DEBIT_WORDS: &str = "DBIT DEBIT DR D S SOLL BELASTUNG LASTSCHRIFT";
 const SKIPPED_WORDS: &str = "PENDING PDNG FAILED REJECTED DECLINED CANCELLED CANCELED REVERTED VORGEMERKT STORNIERT";
-const DOUBTFUL_WORDS: &str = "NOT NO NICHT NEIN NON REFUND REFUNDED REVERSAL PAYOUT CHARGEBACK STORNO RUCKERSTATTUNG";
+const NEGATION_WORDS: &str = "NOT NO NICHT NEIN NON";
+const DOUBTFUL_WORDS: &str = "UNPAID UNBEZAHLT OFFEN AUSSTEHEND REFUND REFUNDED RETURNED REVERSAL PAYOUT CHARGEBACK \
+    STORNO RUCKERSTATTUNG ZURUCKBEZAHLT ANNULE REMBOURSE ANNULLATO SAMMELGUTSCHRIFT";
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct MappingSuggestion {
@@ -57,45 +69,77 @@ fn split_words(text: &str) -> Vec<String> {
         .collect()
 }
 
-fn suggest_class(pattern: &str, is_marker_column: bool, currency: CurrencyUnit) -> ValueClass {
-    let words = split_words(&pattern.replace(" per {date}", ""));
-    let has_word = |list: &str| words.iter().any(|word| list.split(' ').any(|listed| listed == word));
-    let is_short = words.len() <= 2;
-    if has_word(DOUBTFUL_WORDS) || is_known_currency(pattern) && !matches_currency(pattern, currency.code) {
-        ValueClass::Undecided
-    } else if has_word(SKIPPED_WORDS) {
-        if is_short { ValueClass::Skipped } else { ValueClass::Undecided }
-    } else if has_word(DEBIT_WORDS) {
-        if words.len() == 1 { ValueClass::Debit } else { ValueClass::Undecided }
-    } else if !is_marker_column || words.len() == 1 && has_word(BOOKED_WORDS) {
-        ValueClass::Booked
-    } else {
-        ValueClass::Undecided
-    }
+fn has_listed_word(words: &[String], list: &str) -> bool {
+    words.iter().any(|word| list.split(' ').any(|listed| listed == word))
 }
 
-/// Adds what `classifier` has found unclassified to `mapping`.
-fn suggest_classes(mapping: &mut CsvMapping, classifier: RowClassifier, currency: CurrencyUnit) {
+/// Returns whether free text may say that no money has moved.
+fn is_suspicious(words: &[String]) -> bool {
+    has_listed_word(words, SKIPPED_WORDS) || has_listed_word(words, DOUBTFUL_WORDS)
+}
+
+fn suggest_status_class(pattern: &str) -> ValueClass {
+    let words = split_words(pattern.trim_start_matches("Umsatz ").trim_end_matches(" per {date}"));
+    [(BOOKED_WORDS, ValueClass::Booked), (DEBIT_WORDS, ValueClass::Debit), (SKIPPED_WORDS, ValueClass::Skipped)]
+        .into_iter()
+        .find(|(list, _)| words.len() == 1 && has_listed_word(&words, list))
+        .map_or(ValueClass::Undecided, |(_, class)| class)
+}
+
+/// `is_dated` says whether the column holds dates, of which a row that is not booked may lack one.
+fn suggest_description_class(pattern: &str, is_dated: bool, currency: CurrencyUnit) -> ValueClass {
+    let words = split_words(pattern);
+    let is_doubtful = is_suspicious(&words)
+        || has_listed_word(&words, NEGATION_WORDS)
+        || has_listed_word(&words, DEBIT_WORDS)
+        || is_dated && pattern != DATE_PATTERN
+        || is_known_currency(pattern) && !matches_currency(pattern, currency.code);
+    if is_doubtful { ValueClass::Undecided } else { ValueClass::Booked }
+}
+
+/// Returns the first text of `column` that [`is_suspicious`].
+fn find_suspicious_text(table: &Table, column: &ClassifiedColumn) -> Option<String> {
+    let mut result = None;
+    // The import itself reports invalid rows.
+    _ = table.visit_all_rows(|row| {
+        let text = row.get_cell_at(column.index).get_text()?;
+        if result.is_none() && is_suspicious(&split_words(text)) {
+            result = Some(text.to_owned());
+        }
+        Ok::<_, TableError>(())
+    });
+    result
+}
+
+/// Adds what `classifier` has found unclassified in `table` to `mapping`.
+fn suggest_classes(mapping: &mut CsvMapping, table: &Table, classifier: RowClassifier, currency: CurrencyUnit) {
     for column in classifier.columns.into_iter().filter(|column| !column.unseen_values.is_empty()) {
-        let name = split_words(&column.title).concat();
-        let is_listed = mapping.values.contains_key(&column.title) || !column.classes.is_empty();
-        let is_marker_column = MARKER_TITLE_PARTS.split(' ').any(|part| name.contains(part))
-            || mapping
-                .values
-                .get(&column.title)
-                .is_some_and(|classes| classes.values().any(|&class| class != ValueClass::Booked));
-        let is_repeated =
-            mapping.ignored_columns.iter().any(|title| compute_column_key(title) == compute_column_key(&column.title));
-        if is_repeated {
+        if mapping.ignored_columns.iter().any(|title| compute_column_key(title) == compute_column_key(&column.title)) {
             continue;
         }
-        if !is_listed && !is_marker_column && column.unseen_values.len() > MAX_ENUMERATED_VALUE_COUNT {
-            mapping.ignored_columns.push(column.title);
+        // Banks number the columns of one kind.
+        let name = [split_words(&column.title).concat().trim_end_matches(char::is_numeric).to_owned()];
+        let is_listed = mapping.values.contains_key(&column.title) || !column.classes.is_empty();
+        let has_title = |titles: &str| has_listed_word(&name, titles);
+        if !is_listed && !has_title(STATUS_TITLES) && column.unseen_values.len() > MAX_ENUMERATED_VALUE_COUNT {
+            let is_known = [DESCRIPTIVE_TITLES, FREE_TEXT_TITLES, TEXT_TITLES].into_iter().any(has_title);
+            // One undecided value is enough to make the treasurer decide on the column.
+            let example = (!is_known).then(|| column.unseen_values[0].pattern.clone());
+            match find_suspicious_text(table, &column).or(example) {
+                Some(text) => _ = mapping.values.insert(column.title, [(text, ValueClass::Undecided)].into()),
+                None => mapping.ignored_columns.push(column.title),
+            }
             continue;
         }
         let classes = mapping.values.entry(column.title).or_default();
+        let is_descriptive =
+            has_title(DESCRIPTIVE_TITLES) && classes.values().all(|&class| class == ValueClass::Booked);
+        let is_dated = classes.contains_key(DATE_PATTERN)
+            || column.unseen_values.iter().any(|value| value.pattern == DATE_PATTERN);
         for value in column.unseen_values {
-            let class = match suggest_class(&value.pattern, is_marker_column, currency) {
+            let class = match suggest_status_class(&value.pattern) {
+                _ if is_descriptive => suggest_description_class(&value.pattern, is_dated, currency),
+                _ if !has_title(STATUS_TITLES) => ValueClass::Undecided,
                 ValueClass::Debit if mapping.is_payment_list => ValueClass::Skipped,
                 class => class,
             };
@@ -213,7 +257,7 @@ pub fn suggest_mapping(
         });
         let (name, saved) = format.mapping.unzip();
         let mut mapping = CsvMapping { is_payment_list: true, ..saved.clone().unwrap_or_default() };
-        suggest_classes(&mut mapping, classifier, currency);
+        suggest_classes(&mut mapping, &table, classifier, currency);
         return Ok(MappingSuggestion { name, has_changes: saved.as_ref() != Some(&mapping), mapping });
     }
     let mut mapping = base.clone();
@@ -230,7 +274,7 @@ pub fn suggest_mapping(
         mapping
             .summary_labels
             .extend(reader.unknown_labels.into_iter().filter(is_label).take(MAX_ENUMERATED_VALUE_COUNT));
-        suggest_classes(&mut mapping, reader.classifier, currency);
+        suggest_classes(&mut mapping, &table, reader.classifier, currency);
     }
     Ok(MappingSuggestion { name, has_changes: mapping != base, mapping })
 }

@@ -17,7 +17,7 @@ const MAX_LISTED_VALUE_COUNT: usize = 5;
 const PLAUSIBLE_TIMES: std::ops::Range<i64> = 946_684_800..4_070_908_800;
 /// A two-digit year from this one on is such a placeholder.
 const MIN_PLACEHOLDER_YEAR: u32 = 70;
-const DATE_PATTERN: &str = "{date}";
+pub(crate) const DATE_PATTERN: &str = "{date}";
 
 /// What a value says about its row. Of the classes of a row's cells, the greatest applies.
 #[derive(Clone, Copy, Debug, Deserialize, EnumString, Eq, IntoStaticStr, Ord, PartialEq, PartialOrd, Serialize)]
@@ -87,7 +87,7 @@ pub(crate) struct UnseenValue {
 }
 
 pub(crate) struct ClassifiedColumn {
-    index: usize,
+    pub index: usize,
     pub title: String,
     /// By normalized value or pattern.
     pub classes: HashMap<String, ValueClass>,
