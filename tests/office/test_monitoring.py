@@ -61,6 +61,21 @@ def test_stall_is_shown_everywhere_and_survives_a_restart(
     assert list_alarm_kinds(cooperative) == ["no_mirror"]
 
 
+def test_empty_connection_does_not_clear_the_alarm_no_updates(
+    cooperative: Cooperative, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    shift_clock(monkeypatch, 20 * 86_400)
+    cooperative.start_office()
+    host, port = cooperative.addresses["office"].rsplit(":", 1)
+    with socket.create_connection((host, int(port)), timeout=120) as connection:
+        connection.shutdown(socket.SHUT_WR)
+        # The office closes its end after it has aborted the contact.
+        connection.makefile("rb").read()
+    assert list_alarm_kinds(cooperative) == ["no_updates", "no_mirror"]
+    cooperative.plug_in("courier", "office")
+    assert list_alarm_kinds(cooperative) == ["no_mirror"]
+
+
 def list_alarm_kinds(cooperative: Cooperative) -> list[str]:
     return [alarm["kind"] for alarm in json.loads(read_failure_output(cooperative, "alarms", "--json"))["alarms"]]
 
