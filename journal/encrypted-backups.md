@@ -18,7 +18,13 @@ The derived passphrase has 128 bits, so scrypt runs at cost 2² per file; there 
 
 ## The secret
 
-The key in a backup already needed that passphrase, so encrypting the rest adds no secret. But a treasurer who never ran `office passphrase` had backups that nobody could restore. Refusing such a backup would stop existing unattended jobs, and leave no backup at all. So the command prints the passphrase until the audit log shows `office passphrase`. The cost is that a job's log can hold it until then.
+The key in a backup already needed that passphrase, so encrypting the rest adds no secret. But a treasurer who never ran `office passphrase` had backups that nobody could restore.
+
+| Until `office passphrase` has run | Outcome |
+| --- | --- |
+| Refuse the backup | Stops existing unattended jobs, and leaves no backup at all. |
+| Print the passphrase with each backup | Built first. `backup /stick/today > /stick/log` put the passphrase, and with it the office's signing key, beside the backup. |
+| Print it only to a terminal, and raise the alarm `passphrase_unseen` | Built. The passphrase never changes, so asking for it late opens the earlier backups too. The audit log omits even whether a passphrase was chosen, so the alarm also stands for such backups. |
 
 ## The mirror
 

@@ -1,5 +1,7 @@
 """Backups are encrypted, no command changes one, and those of earlier releases restore."""
 
+import json
+import os
 import shutil
 import subprocess
 import tarfile
@@ -53,7 +55,8 @@ def extract_release(cooperative: Cooperative, release: str) -> None:
 
 def test_every_file_of_a_backup_is_encrypted(cooperative: Cooperative) -> None:
     cooperative.fund_phone()
-    passphrase = cooperative.run_office("backup", "backup")["passphrase"]
+    cooperative.run_office("backup", "backup")
+    passphrase = cooperative.run_office("passphrase")["passphrase"]
     files = {path: data for path, data in read_files(cooperative.directory / "backup").items() if data is not None}
     assert [path.name for path, data in files.items() if not data.startswith(b"age-encryption.org/v1")] == ["manifest"]
     for text in ["Beispiel", "BANK-1", "Dorfstrasse", "SQLite format", passphrase]:
@@ -64,13 +67,33 @@ def test_every_file_of_a_backup_is_encrypted(cooperative: Cooperative) -> None:
     assert restore_credit_wh(cooperative, "backup", cooperative.write_file("passphrase", passphrase)) == 50_000
 
 
+def run_on_terminal(cooperative: Cooperative, *arguments: str) -> str:
+    controller, terminal = os.openpty()
+    with open(controller, "rb", buffering=0) as reader, open(terminal, "wb", buffering=0) as writer:
+        command = [cooperative.executable, "office", *arguments]
+        subprocess.run(command, cwd=cooperative.directory, stdout=writer, check=True, timeout=120)
+        writer.write(b"end\n")
+        return b"".join(iter(reader.readline, b"end\r\n")).decode()
+
+
+def has_passphrase_alarm(cooperative: Cooperative) -> bool:
+    command = [cooperative.executable, "office", "alarms", "--json"]
+    output = subprocess.run(command, cwd=cooperative.directory, capture_output=True, timeout=120).stdout
+    return any(alarm["kind"] == "passphrase_unseen" for alarm in json.loads(output)["alarms"])
+
+
 @pytest.mark.parametrize("command", ["backup", "mirror"])
-def test_passphrase_is_printed_until_the_treasurer_has_asked_for_it(cooperative: Cooperative, command: str) -> None:
+def test_unseen_passphrase_raises_an_alarm_and_reaches_only_a_terminal(cooperative: Cooperative, command: str) -> None:
+    assert not has_passphrase_alarm(cooperative)
+    redirected = [cooperative.run_command("office", command, *options) for options in [["a"], ["b", "--json"]]]
+    assert "Run `office passphrase` now" in redirected[0]
     chosen_option = f"--passphrase-file={cooperative.write_file('chosen', 'seven brown cows')}"
-    before = [cooperative.run_command("office", command, *options) for options in [["a"], ["b"], ["c", chosen_option]]]
+    before = [run_on_terminal(cooperative, command, *options) for options in [["c"], ["d"], ["e", chosen_option]]]
+    assert has_passphrase_alarm(cooperative)
     passphrase = cooperative.run_office("passphrase")["passphrase"]
-    after = cooperative.run_command("office", command, "d")
-    assert [passphrase in output for output in [*before, after]] == [True, True, False, False]
+    assert not has_passphrase_alarm(cooperative)
+    outputs = [*redirected, *before, run_on_terminal(cooperative, command, "f")]
+    assert [passphrase in output for output in outputs] == [False, False, True, True, False, False]
 
 
 def test_chosen_passphrase_opens_its_backup_beside_a_newer_one(cooperative: Cooperative) -> None:
@@ -115,6 +138,16 @@ def test_source_of_an_earlier_release_restores_even_after_a_report(
     extract_release(cooperative, release)
     for source in [name, f"{name}-reported"]:
         assert restore_credit_wh(cooperative, f"{release}/{source}", f"{release}/passphrase") == 50_000
+
+
+def test_backup_of_the_first_release_restores_beside_the_secure_directory(cooperative: Cooperative) -> None:
+    extract_release(cooperative, "0.1.0")
+    files = read_files(cooperative.directory / "0.1.0/backup")
+    assert "has an intact key" in cooperative.get_office_error("-d", "new", "restore", "0.1.0/backup")
+    assert cooperative.run_office("-d", "0.1.0/office", "restore", "0.1.0/backup")["is_ledger_restored"]
+    cooperative.run_office("-d", "0.1.0/office", "run-duties")
+    assert cooperative.run_office("-d", "0.1.0/office", "statement", "M1")["balance"]["granted_wh"] == 50_000
+    assert read_files(cooperative.directory / "0.1.0/backup") == files
 
 
 @pytest.mark.parametrize("name", ["backup-reported", "stopped-mirror-reported"])

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::duties::DutyFailure;
 use crate::fleet::{FleetRow, ListFleet};
+use crate::key_backup::find_passphrase_alarm;
 use crate::mirror_alarm::find_mirror_alarm;
 use crate::restore::list_restore_alarms;
 use crate::{Actor, Command, Context, Execute, OfficeService};
@@ -47,6 +48,7 @@ impl Command for GetHealth {
         }));
         alarms.extend(list_restore_alarms(&context.books.treasury)?);
         alarms.extend(find_mirror_alarm(context)?);
+        alarms.extend(find_passphrase_alarm(&context.books.treasury)?);
         alarms.extend(crate::bank::list_payment_alarms(&context.books.treasury)?);
         alarms.sort();
         alarms.dedup_by(|alarm, previous| is_same_alarm(alarm, previous));

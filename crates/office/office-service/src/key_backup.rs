@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 use age::{Decryptor, Encryptor, scrypt};
 use anyhow::Context as _;
 use cowbridge_node::Identity;
+use cowbridge_office::{Alarm, AlarmKind};
 use cowbridge_protocol::codec::{Reader, encode};
 use cowbridge_runtime::write_atomically;
-use cowbridge_treasury::AuditLog;
+use cowbridge_treasury::{AuditLog, Treasury};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::UnissuedKey;
@@ -40,8 +41,25 @@ impl Command for GetPassphrase {
 
 /// Returns the office's passphrase if no [`GetPassphrase`] has, so that the treasurer may have no copy of it.
 pub(crate) fn find_unseen_passphrase(context: &mut Context) -> anyhow::Result<Option<String>> {
-    let is_seen = AuditLog::new(&context.books.treasury).has_action("GetPassphrase")?;
-    (!is_seen).then(|| GetPassphrase.run(context)).transpose()
+    let actions = AuditLog::new(&context.books.treasury).list_backup_actions()?;
+    is_passphrase_unseen(&actions).then(|| GetPassphrase.run(context)).transpose()
+}
+
+fn is_passphrase_unseen(backup_actions: &[String]) -> bool {
+    backup_actions.iter().all(|action| action != "GetPassphrase")
+}
+
+/// The alarm stands from the first backup or mirror until [`GetPassphrase`] has run.
+pub(crate) fn find_passphrase_alarm(treasury: &Treasury) -> anyhow::Result<Option<Alarm>> {
+    let actions = AuditLog::new(treasury).list_backup_actions()?;
+    Ok((!actions.is_empty() && is_passphrase_unseen(&actions)).then(|| Alarm {
+        kind: AlarmKind::PassphraseUnseen,
+        subject: "office".into(),
+        message:
+            "Nobody has asked for the passphrase that a new machine needs for a restore. Run `office passphrase`, \
+                  and keep its output on paper"
+                .into(),
+    }))
 }
 
 fn create_recipient(passphrase: String, work_factor: u8) -> scrypt::Recipient {

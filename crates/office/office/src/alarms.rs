@@ -34,6 +34,7 @@ pub enum AlarmKind {
     ChargerDiskLow,
     ChargerBacklog,
     NoMirror,
+    PassphraseUnseen,
 }
 
 impl AlarmKind {
@@ -52,6 +53,7 @@ impl AlarmKind {
                 | Self::ChargerDiskLow
                 | Self::ChargerBacklog
                 | Self::NoMirror
+                | Self::PassphraseUnseen
         )
     }
 }

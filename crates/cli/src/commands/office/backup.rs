@@ -1,6 +1,7 @@
 //! Backups, the mirror and restores.
 
 use std::fs;
+use std::io::{IsTerminal, stdout};
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -67,19 +68,21 @@ impl PassphraseOption {
         Ok(Some(fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?.trim().into()))
     }
 
-    /// Appends what a restore needs. While nobody has seen the office's passphrase, that is the passphrase itself.
+    /// Appends what a restore needs. The passphrase opens the office's key, so only a terminal shows it: a redirected
+    /// output may be a log, or lie beside the backup.
     fn append_advice(&self, unseen_passphrase: Option<String>, mut output: Output) -> Output {
-        if self.passphrase_file.is_some() {
-            output.text += "\nA new machine needs your passphrase.";
-        } else if let Some(passphrase) = unseen_passphrase {
-            output.text += &format!(
+        output.json["is_passphrase_unseen"] = unseen_passphrase.is_some().into();
+        output.text += &match unseen_passphrase {
+            Some(passphrase) if stdout().is_terminal() => format!(
                 "\nA new machine needs this passphrase: {passphrase}\nKeep it on paper, away from the office and its \
-                 backups. It is printed here until you have run `office passphrase` once."
-            );
-            output.json["passphrase"] = passphrase.into();
-        } else {
-            output.text += "\nA new machine needs the passphrase that `office passphrase` prints; keep it on paper.";
-        }
+                 backups. Then run `office passphrase` once, which clears the alarm `passphrase_unseen`."
+            ),
+            Some(_) => "\nA new machine cannot restore it without the passphrase, which nobody has asked for yet. Run \
+                        `office passphrase` now, and keep its output on paper."
+                .into(),
+            None if self.passphrase_file.is_some() => "\nA new machine needs your passphrase.".into(),
+            None => "\nA new machine needs the passphrase that `office passphrase` prints; keep it on paper.".into(),
+        };
         output
     }
 }

@@ -186,7 +186,7 @@ impl TaskList<'_> {
                 AlarmKind::NoUpdates | AlarmKind::FinalityStalled => "/network",
                 AlarmKind::RetirementDelayed => "/proofs",
                 AlarmKind::PaidTwice => "/payouts",
-                AlarmKind::DutyFailed | AlarmKind::NoMirror => "/audit",
+                AlarmKind::DutyFailed | AlarmKind::NoMirror | AlarmKind::PassphraseUnseen => "/audit",
                 AlarmKind::ValidatorsWeakened | AlarmKind::ValidatorsOverdue | AlarmKind::ToleranceReduced => {
                     "/validators"
                 }

@@ -605,6 +605,7 @@ fn office_has_an_alarm_unless_its_mirror_is_on_another_disk() {
         let alarms = cooperative.call(GetHealth).alarms;
         assert!(matches!(&alarms[..], [alarm] if alarm.message.contains(expected_text)), "{alarms:?}");
     };
+    cooperative.call(GetPassphrase);
     assert_alarm("has no mirror");
     cooperative.start_mirror();
     assert_alarm("is on the office's own disk");

@@ -35,8 +35,11 @@ impl<'a> AuditLog<'a> {
             .map(drop)
     }
 
-    pub fn has_action(self, action: &str) -> Result<bool> {
-        self.treasury.query_row("SELECT EXISTS (SELECT 1 FROM audit_log WHERE action = ?)", [action])
+    /// Returns which of `BackUp`, `GetPassphrase` and `SetMirror` have run.
+    pub fn list_backup_actions(self) -> Result<Vec<String>> {
+        let sql = "SELECT DISTINCT action FROM audit_log
+            WHERE action IN ('BackUp', 'GetPassphrase', 'SetMirror')";
+        self.treasury.query_rows(sql, [])
     }
 
     /// Reads the records as they are needed, newest first.

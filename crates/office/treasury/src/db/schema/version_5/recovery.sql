@@ -63,3 +63,5 @@ DROP TABLE contested_payments;
 DROP TABLE awaited_records;
 DROP TABLE new_drivers;
 ALTER TABLE status DROP COLUMN resumed_payment_id;
+
+CREATE INDEX audit_log_backups ON audit_log (action) WHERE action IN ('BackUp', 'GetPassphrase', 'SetMirror');
