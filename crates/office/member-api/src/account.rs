@@ -49,6 +49,13 @@ impl Api {
         }
     }
 
+    /// After a reply without a body, the app keeps its account and revision, and repeats `request` at its next poll.
+    /// The age of `token` bounds the delay.
+    fn can_postpone(&self, request: &MemberRequest, token: &str) -> bool {
+        let revision = self.revisions.verify_token(request.top_up.key, token);
+        request.invitation_code.is_none() && revision.is_some_and(|revision| !self.revisions.is_refresh_due(&revision))
+    }
+
     /// Needs only the database, so such polls are answered during a long command too. It postpones a refresh that
     /// would have to wait.
     fn is_unchanged(
@@ -121,6 +128,13 @@ pub(crate) async fn serve_account(
     body: Bytes,
 ) -> Result<impl IntoResponse, ApiError> {
     let (request, reader) = (api.authenticator.verify_request(&body)?, api.clone());
+    let is_poll = request.top_up.parts_wh.is_empty();
+    let permit = if is_poll { api.backlog.try_admit_poll() } else { api.backlog.try_admit_collection() };
+    // This is the last request of a poll, and the next comes only after a minute.
+    let response_headers = [(CONNECTION, "close")];
+    if permit.is_none() && revision.as_ref().is_some_and(|token| api.can_postpone(&request, token)) {
+        return Ok((response_headers, StatusCode::NO_CONTENT.into_response()));
+    }
     let token = revision.clone();
     let find_change = move || {
         revision
@@ -137,6 +151,5 @@ pub(crate) async fn serve_account(
         }
         None => StatusCode::NO_CONTENT.into_response(),
     };
-    // This is the last request of a poll, and the next comes only after a minute.
-    Ok(([(CONNECTION, "close")], response))
+    Ok((response_headers, response))
 }

@@ -3,6 +3,7 @@
 
 mod account;
 mod authentication;
+mod backlog;
 mod connections;
 mod contact;
 mod error;

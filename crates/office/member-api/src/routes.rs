@@ -23,6 +23,7 @@ use tower_http::services::{ServeDir, ServeFile};
 
 use crate::account::serve_account;
 use crate::authentication::Authenticator;
+use crate::backlog::Backlog;
 use crate::connections::Connection;
 use crate::contact::{ContactLimits, serve_contact};
 use crate::error::ApiError;
@@ -65,6 +66,7 @@ pub(crate) struct Api {
     pub authenticator: Authenticator,
     pub revisions: RevisionTokens,
     pub contact_limits: ContactLimits,
+    pub backlog: Backlog,
     read_permits: Arc<Semaphore>,
     write_permits: Arc<Semaphore>,
     limiter: DefaultKeyedRateLimiter<ClientNetwork>,
@@ -79,6 +81,7 @@ impl Api {
             authenticator: Authenticator::new(network),
             revisions: RevisionTokens::new(),
             contact_limits: ContactLimits::new(),
+            backlog: Backlog::new(),
             read_permits: Semaphore::new(MAX_READ_COUNT).into(),
             write_permits: Semaphore::new(MAX_WRITE_COUNT).into(),
             limiter: RateLimiter::keyed(CLIENT_QUOTA),

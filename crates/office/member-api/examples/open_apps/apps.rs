@@ -48,8 +48,8 @@ impl App {
         Self { driver, network, key, top_up, uses_revisions, revision: None, uncollected_wh: 0 }
     }
 
-    pub fn sign_request(&self, challenge: Vec<u8>) -> Vec<u8> {
-        let parts_wh = (0..8).map(|index| ((self.driver.0 + index) % CHARGER_COUNT, self.uncollected_wh / 8));
+    pub fn sign_request(&self, challenge: Vec<u8>, collected_wh: u32) -> Vec<u8> {
+        let parts_wh = (0..8).map(|index| ((self.driver.0 + index) % CHARGER_COUNT, collected_wh / 8));
         let top_up = TopUpRequest {
             parts_wh: parts_wh
                 .filter(|part| part.1 > 0)
@@ -60,25 +60,25 @@ impl App {
         self.key.sign(&self.network, MemberRequest { challenge, invitation_code: None, top_up }).encode_file()
     }
 
-    async fn request_account(&mut self, connector: &Connector) -> Result<usize> {
+    async fn request_account(&mut self, connector: &Connector, collected_wh: u32) -> Result<usize> {
         let mut client = connector.connect_http(self.driver).await?;
-        let request = self.sign_request(client.fetch_api("challenge", Vec::new()).await?);
+        let request = self.sign_request(client.fetch_api("challenge", Vec::new()).await?, collected_wh);
         let path = self.revision.as_ref().map_or("account".into(), |revision| format!("account?revision={revision}"));
         let body = client.fetch_api(&path, request).await?;
         if !body.is_empty() {
-            self.apply_reply(serde_json::from_slice(&body)?)?;
+            self.apply_reply(serde_json::from_slice(&body)?, collected_wh)?;
         }
         Ok(client.leave_idle())
     }
 
-    fn apply_reply(&mut self, Reply { account, answer, revision }: Reply) -> Result<()> {
+    fn apply_reply(&mut self, Reply { account, answer, revision }: Reply, collected_wh: u32) -> Result<()> {
         ensure!(
             account.member_id == format!("M{}", self.driver),
             "driver={} got member_id={}",
             self.driver,
             account.member_id
         );
-        ensure!(self.uncollected_wh == 0 || account.uncollected_wh == 0, "a collection has credited nothing");
+        ensure!(collected_wh == 0 || account.uncollected_wh == 0, "a collection has credited nothing");
         let records = &mut self.top_up.records;
         records.extend(WalletUpdate::decode_file(&hex::decode(answer)?)?.grants.into_iter().map(|grant| grant.record));
         records.drain(..records.len().saturating_sub(SENT_RECORD_COUNT));
@@ -92,10 +92,11 @@ impl App {
             sleep_until(due.into()).await;
             // Revisions expire after ten polls, which is longer than a run.
             self.revision.take_if(|_| poll_index % 10 == 0);
-            let poll = async { timeout(REQUEST_TIMEOUT, self.request_account(connector)).await? };
+            let poll = async { timeout(REQUEST_TIMEOUT, self.request_account(connector, 0)).await? };
             measurements.measure("poll", due, poll).await;
             if self.uncollected_wh > 0 {
-                let collection = async { timeout(REQUEST_TIMEOUT, self.request_account(connector)).await? };
+                let collection =
+                    async { timeout(REQUEST_TIMEOUT, self.request_account(connector, self.uncollected_wh)).await? };
                 measurements.measure("collection", Instant::now(), collection).await;
             }
             due += POLL_INTERVAL;

@@ -29,7 +29,7 @@ pub fn begin_contact(phone: &mut Phone) -> Result<(PhoneContact, Vec<u8>)> {
 
 async fn run_contact(phone: &mut Phone, app: App, driver: DriverId, connector: &Connector) -> Result<usize> {
     let mut client = connector.connect_http(driver).await?;
-    let credentials = app.sign_request(client.fetch_api("challenge", Vec::new()).await?);
+    let credentials = app.sign_request(client.fetch_api("challenge", Vec::new()).await?, 0);
     let mut byte_count = client.leave_idle();
     let (mut socket, _) =
         client_async(format!("wss://{HOST}/api/v1/contact"), connector.connect_tls(driver).await?).await?;
