@@ -6,7 +6,7 @@ waiting polls between its steps, and lends the office back during an import. Con
 deliveries and compactions run in steps, collections share commits, and a contact holds a thread only while the office works on it. SQLite is
 built without STAT4 and memory statistics. [The manual](../docs/office.md#open-apps) has the result.
 
-**The target held in the one run of the final code that got its 8 cores.** It fails when office and clients together get three.
+**An overloaded office [postpones](#admission-control) the requests that the app repeats anyway.** On two cores, no poll or collection then fails.
 
 ## Problem (P6)
 
@@ -17,7 +17,7 @@ first payment to its last, and every poll needed that lock, scanned every accoun
 
 | Option | Result |
 | --- | --- |
-| Answer "busy, keep what you have" | A failure under another name |
+| Answer "busy, keep what you have" | A failure under another name, if it lasts for a whole command. Now used for [overload](#admission-control) |
 | Cache each driver's last answer | A year of sessions is about 200 kB per driver |
 | Read the node concurrently | Its archive is not shareable between threads |
 | **A token with a digest of the driver's rows** | Chosen. The server stores nothing. A changed account, and an app that has just opened, still need the office |
@@ -112,4 +112,38 @@ the changes only roughly. "Cores" is the CPU time of office and clients over the
 - Kept: the office verifies its own signature, a sixth of a collection. A corrupted one would leave a permanent gap in the records.
 - Not built: shedding collections whose clients have left, which would end an overload sooner.
 
-At a load average of about 20, commit de7939d passed three runs of three; `docs/office.md` has them.
+At a load average of about 20, commit de7939d passed three runs of three on 8 cores, with deliveries of 46 to 52 s and a poll p99 of at most 0.31 s.
+
+## Admission control
+
+With cores of its own (`taskset`), the office still failed on two, so starved clients were not the cause. An import turns each cheap
+poll into two whole answers and a signature, 667 times a second, whatever the office can serve. Mean waits in the delivery, per 30 s:
+
+| Wait | Time |
+| --- | --- |
+| A collection, for one of the 512 threads | 5.4 s, then 12.6 to 14.1 s |
+| A collection, for the lock, its commit and its answer | 1.4 to 2.1 s |
+| A poll, for a thread | 0 |
+| A poll, for the check of its revision; for a whole answer | 30 to 180 ms; 41 to 57 ms |
+
+So priorities worked, and the queue before them was unbounded. Polls failed with closed connections, probably because waiting
+collections filled the connection table, which then evicted a poll's between its two requests.
+
+One run each, in release builds, four or five at once on 32 cores. The clients had four cores in the first three rows, and five or six after.
+
+| Option, on two cores | Failed collections | Failed polls | Poll p99 | Delivery |
+| --- | --- | --- | --- | --- |
+| Release 0.4.0 | 25,138 of 36,779 | 4,052 | 6.1 s | 114 s |
+| 2 database readers, not 32, so that the lock's holder gets more CPU time | 26,690 of 38,811 | 4,001 | 5.7 s | 109 s |
+| Also answer a collection as a poll during a backlog | 4,952 of 38,909 | 6,123 | 8.4 s | 99 s |
+| Only that, with today's limits, and half of the time for contacts | 10,204 of 56,594 | 12,709 | 12.5 s | Over 120 s |
+| **Answer polls and collections above the limits with 204, without a thread or a query** | 0 of 51,067 | 0 | 0.91 s | Over 120 s |
+| The same on three cores | 0 of 61,404 | 0 | 0.41 s | Over 120 s |
+
+- The wrong guess was that postponing collections is enough. That keeps every 204 true, but whole answers and second connections then
+  saturate the cores. So a 204 can now hide a change until the next poll. The revision's ten minutes bound that, as they do for pending entries.
+- A 503 would be more exact, but installed apps would treat it as a failure.
+- Failed contacts fell from 50% to 12% and 13%. That is the share which fails in every phase, and in 0.4.0 too: after a few rounds, the benchmark's
+  replica does not finalize the entry that it appends to log 0, so one phone in eight never starts. The cause is unknown.
+- Not measured: when the delivery ends (the benchmark waited 120 s; now 600 s), the `reconcile` after it, and office and clients on the same three cores.
+- In one comparison on one core, `reconcile` took 8.3 s instead of 0.4.0's 0.16 s, and a close 8.9 s instead of 0.9 s. [The manual](../docs/office.md#speed) has the other figures.
