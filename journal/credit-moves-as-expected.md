@@ -1,6 +1,6 @@
 # Credit moves only when and where the driver expects it
 
-**Decision.** A contact that asks for a report or a stop carries no orders, unless it is a purchase. A purchase orders after the payment, and not at all if it is refused beside credit. Surplus goes only to chargers that the driver has named or visited, from the second purchase on. Each contact returns the transfers that it has started.
+**Decision.** A contact that asks for a report or a stop carries no orders, unless it is a purchase. A purchase orders after the payment. A refused one orders nothing beside credit, and elsewhere only surplus. Surplus goes only to chargers that the driver has named or visited, from the second purchase on. Each contact returns the transfers that it has started.
 
 **Problem.** A model that tested the app found that opening the payment form sent all credit to a new usual charger, so that the payment was refused. A purchase of 0.5 kWh sent 24.8 kWh to a charger that the driver had never heard of. The guard against moving credit after one purchase counted a named charger as eight visits.
 
@@ -8,6 +8,7 @@
 | --- | --- |
 | Omit orders in the app only | Rejected: `phone session` and native apps had the same fault |
 | Never order without a purchase | Rejected: a driver who needs no energy could not fund a trip |
+| A refusal without credit carries all orders | Rejected after a test in the browser: a driver who had changed the usual charger was refused at a third one, and that contact ordered 114 of 150 kWh away from the charger that could still have sold them |
 | Familiar destinations only | Chosen. The model had rarely used others for drivers with a history |
 
 Served share, `cowbridge sim` with seed 5, one deterministic run each:

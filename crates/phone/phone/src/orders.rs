@@ -33,6 +33,7 @@ pub(crate) struct Stop {
     pub charger: ChargerId,
     pub time: i64,
     pub is_purchase: bool,
+    pub is_refused: bool,
     /// According to the offer, less the payment.
     pub escrow_wh: Option<u32>,
     /// According to the offer.
@@ -67,7 +68,8 @@ impl Phone {
         let moves_surplus = stop.is_purchase && is_gossip_fast && self.wallet.allowances.is_empty();
         let surplus_transfers =
             if moves_surplus { self.propose_surplus_transfers(stop, &schedule) } else { Vec::new() };
-        [schedule.transfers, surplus_transfers].concat()
+        // A refused driver needs energy now, and the schedule can empty the chargers that could still sell it.
+        if stop.is_refused { surplus_transfers } else { [schedule.transfers, surplus_transfers].concat() }
     }
 
     /// Returns the transfers that are advisable after `schedule`, both with and without the word of any single charger.

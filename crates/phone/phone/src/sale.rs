@@ -82,7 +82,7 @@ impl PhoneSale {
         let is_purchase = plug_in.requested_wh > 0;
         let lacks_receipt =
             site.unanswered_payment.is_some() || is_purchase && phone.wallet.unseen_payments.contains_key(&charger);
-        let stop = Stop { driver, charger, time, is_purchase, escrow_wh: None, order_nonce: 0 };
+        let stop = Stop { driver, charger, time, is_purchase, is_refused: false, escrow_wh: None, order_nonce: 0 };
         let has_business = || {
             is_purchase
                 || requests.needs_report
@@ -356,8 +356,8 @@ impl PhoneSale {
         }
         self.phase = Phase::Report;
         // A refused driver may try again, so the credit at this charger stays.
-        let is_refused = matches!(outcome.sale, Some(Err(_)));
-        if !self.omits_orders && self.stop.escrow_wh.is_some_and(|escrow_wh| escrow_wh == 0 || !is_refused) {
+        self.stop.is_refused = matches!(outcome.sale, Some(Err(_)));
+        if !self.omits_orders && self.stop.escrow_wh.is_some_and(|escrow_wh| escrow_wh == 0 || !self.stop.is_refused) {
             self.orders = phone.prepare_orders(self.stop);
         }
         let stop_request = phone.wallet.sessions.prepare_stop(self.stop.charger, self.stop_request, self.payment_end);

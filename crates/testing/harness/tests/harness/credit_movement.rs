@@ -58,6 +58,18 @@ fn refused_payment_leaves_the_credit_for_a_second_attempt() {
 }
 
 #[test]
+fn refusal_without_credit_leaves_the_credit_at_other_chargers() {
+    for (has_plan, charger) in [(false, DESTINATION), (false, ChargerId(3)), (true, DESTINATION), (true, ChargerId(3))]
+    {
+        let mut cooperative = create_departing_commuter(has_plan);
+        assert_eq!(buy_energy_wh(&mut cooperative, charger, 20_000), 0);
+        cooperative.converge();
+        assert_eq!(buy_energy_wh(&mut cooperative, HOME, 20_000), 20_000, "has_plan={has_plan}, charger={charger}");
+        assert!(sum_in_transit_wh(&cooperative, DESTINATION) > 0, "has_plan={has_plan}, charger={charger}");
+    }
+}
+
+#[test]
 fn credit_in_transit_returns_after_the_usual_chargers_are_changed_back() {
     let mut cooperative = create_commuter();
     buy_energy_wh(&mut cooperative, ChargerId(1), OPENING_WH);
