@@ -32,14 +32,13 @@ pub(crate) fn summarize_value(value: &impl Serialize) -> Value {
     value
 }
 
-/// Adds the driver of a wallet's command, because the log omits the key that identifies the wallet.
-pub(crate) fn summarize_parameters(command: &impl Serialize, context: &Context) -> Value {
-    let mut parameters = summarize_value(command);
-    if let (Actor::Wallet(key), Value::Object(fields)) = (context.actor, &mut parameters) {
+/// Adds the driver of a wallet's command, because the log omits the key that identifies the wallet. Call it after the
+/// command, which may enrol that key.
+pub(crate) fn add_wallet_driver(parameters: &mut Value, context: &Context) {
+    if let (Actor::Wallet(key), Value::Object(fields)) = (context.actor, parameters) {
         let driver = context.books.office.get_registry().ok().and_then(|registry| registry.find_key_owner(key));
         fields.extend(driver.map(|driver| ("driver".into(), driver.0.into())));
     }
-    parameters
 }
 
 fn redact_value(value: &mut Value) {

@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::access::authorize_action;
-use crate::audit_log::{build_record, is_empty, subtract_value, summarize_parameters, summarize_value};
+use crate::audit_log::{add_wallet_driver, build_record, is_empty, subtract_value, summarize_value};
 use crate::bookkeeper::{Scheduler, Worker};
 use crate::collection_queue::CollectionQueue;
 use crate::duties::DutyFailure;
@@ -122,7 +122,8 @@ pub(crate) fn run_audited_command<C: Command>(
     name: &str,
     context: &mut Context,
 ) -> anyhow::Result<C::Output> {
-    let (parameters, output) = (summarize_parameters(&command, context), command.run(context)?);
+    let (mut parameters, output) = (summarize_value(&command), command.run(context)?);
+    add_wallet_driver(&mut parameters, context);
     if let Some(record) = build_record(context.time, context.actor, name, parameters, summarize_value(&output)) {
         AuditLog::new(&context.books.treasury).append_audit_record(&record)?;
     }
