@@ -101,9 +101,13 @@ export function revokeOtherPhones(recoveryCode: string): Promise<void> {
     if (code.length !== CODE_LENGTH) throw new AppError("InvalidRecoveryCode");
     if (await finishKeyChange()) return;
     const challenge = await fetchBytes("challenge");
+    // An earlier request for this key may still be on its way.
+    const pendingKey = profile.value.nextKey;
     const nextKey = await storeNextKey();
-    await fetchApi("key", await worker.signKeyRotation(challenge, nextKey), code).catch((error: unknown) => {
-      throw hasCode(error, "InvalidInvitation") ? new AppError("InvalidRecoveryCode") : error;
+    await fetchApi("key", await worker.signKeyRotation(challenge, nextKey), code).catch(async (error: unknown) => {
+      if (!hasCode(error, "InvalidInvitation")) throw error;
+      await updateProfile({ nextKey: pendingKey });
+      throw new AppError("InvalidRecoveryCode");
     });
     await adoptKey(nextKey);
   });

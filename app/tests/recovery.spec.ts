@@ -110,6 +110,26 @@ test("neither a backup nor the phone itself suffices to lock the owner out", asy
   await driver.startSession(30);
 });
 
+test("a wrong recovery code leaves no pending key, and the right one stays on screen", async ({ context, driver }) => {
+  await driver.joinWithCredit();
+  await driver.openRoute("/account");
+  await driver.tapControl("Lock out other phones");
+  await driver.confirmLockOut("0000-0000-0000-0000");
+  await driver.expectText("This is not your recovery code");
+  // With a pending key, each contact with the office begins with a download of the roster.
+  await driver.page.goto("about:blank");
+  const paths: string[] = [];
+  context.on("request", (request) => paths.push(new URL(request.url()).pathname));
+  await driver.openRoute("/account");
+  await expect.poll(() => paths).toContain("/api/v1/account");
+  expect(paths).not.toContain("/api/v1/roster");
+  await driver.tapControl("Lock out other phones");
+  await driver.confirmLockOut();
+  await driver.expectText("are being locked out");
+  await driver.openRoute("/");
+  await driver.expectText(driver.recoveryCode);
+});
+
 test("a restored phone locks out the lost one, also if the reply is lost", async ({ browser, cooperative, driver }) => {
   await driver.joinWithCredit();
   const backup = await driver.saveBackup();

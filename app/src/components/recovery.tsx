@@ -74,8 +74,8 @@ export function RevokeButton(): VNode {
         onInput={(event) => (code.value = event.currentTarget.value)}
       />
       <p>
-        The app showed it when you joined. Without it, ask the office for a new invitation code, which also locks them
-        out.
+        The app shows it after each invitation; members who joined with an earlier version have none. Without it, ask
+        the office for a new invitation code, which also locks them out.
       </p>
       {revoke.errorNotice}
       <button class="primary" onClick={revoke.start} disabled={revoke.isRunning}>

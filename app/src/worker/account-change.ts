@@ -14,7 +14,8 @@ export function adoptKey(state: DurableWallet, roster: Bytes, nextKey: Bytes, re
     ...buildProfile(reply),
     nextKey: undefined,
     nextRecoveryCode: undefined,
-    recoveryCode: profile.nextRecoveryCode,
+    // A change of key without an invitation keeps the account's code.
+    recoveryCode: profile.nextRecoveryCode ?? (isSameDriver ? profile.recoveryCode : undefined),
     backupTime: undefined,
     keyTime: time,
     sentTripNeeds: isSameDriver || reply.isReplacement ? "" : undefined,
