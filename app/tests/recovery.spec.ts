@@ -52,6 +52,8 @@ test("a new phone gets the receipts from the office, once they are final", async
   await newPhone.expectText("can take several days to appear");
   await newPhone.advanceDays(3);
   await cooperative.sendCourier();
+  // Otherwise the office books the session in the background, and the app may ask too early and again after a minute.
+  await cooperative.runOffice("run-duties");
   await newPhone.advanceDays(0);
   await newPhone.expectBalance("170 kWh");
   await expectReceipts(newPhone, [/30\skWh/]);
