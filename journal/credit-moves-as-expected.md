@@ -19,6 +19,8 @@ Served share, `cowbridge sim` with seed 5, one deterministic run each:
 | `medium` | 94.654% | 94.654% |
 | `roaming --chargers 60 --window-bytes 67000` | 80.366% | 80.347% |
 
+Holding back planned and relocated credit at a refusal, by itself: `small` is unchanged; `roaming` goes from 80.345% to 80.330% overall, and from 79.71% to 80.29% at planned stops (scenario seed 5, one run each).
+
 Top-ups still go partly to unvisited chargers of the driver's valley; the app says so.
 
 **Changing back.** Credit that had just arrived at a removed charger was shown as about to move, but counted as in transit in the confirmed view for 100 hours, so that nothing was ordered. One report of the arrival now suffices, up to the confirmed amount in transit: a false one only causes a request that moves nothing. Other credit with a single witness is shown without a date. A first version listed it in a notice of its own, which announced less than the next exchange at its source then moved.
