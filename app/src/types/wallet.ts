@@ -124,7 +124,7 @@ hasReport: boolean, isSaleDone: boolean, isSynced: boolean, };
 
 export type Lot = { energy_wh: number, value_minor: number,
 /**
- * For display. Costs are shares of `value_minor`, so that they add up to it exactly.
+ * Rounded. Costs are differences of the value that is left, so that they add up to `value_minor` exactly.
  */
 price_minor_per_kwh: number,
 /**
