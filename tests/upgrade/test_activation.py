@@ -48,8 +48,9 @@ def test_activation_waits_for_old_chargers_and_not_for_old_phones(
         cooperative.executable = old_executable
         cooperative.plug_in("courier", "office")
         assert cooperative.plug_in("phone", "C0", "--kwh=1")["receipt"]
-        cooperative.spread_updates()
+        cooperative.carry_updates()
         cooperative.executable = cowbridge_executable
+        cooperative.run_office("run-duties")
         cooperative.run_command("charger", "--config=C0/charger.toml", "export", "--ledger=ledger.csv")
         return (tmp_path / "ledger.csv").read_text().count(",payment,")
 
