@@ -145,5 +145,6 @@ One run each, in release builds, four or five at once on 32 cores. The clients h
 - A 503 would be more exact, but installed apps would treat it as a failure.
 - Failed contacts fell from 50% to 12% and 13%. That is the share which fails in every phase, and in 0.4.0 too: after a few rounds, the benchmark's
   replica does not finalize the entry that it appends to log 0, so one phone in eight never starts. The cause is unknown.
-- Not measured: when the delivery ends (the benchmark waited 120 s; now 600 s), the `reconcile` after it, and office and clients on the same three cores.
+- A second run of each failed no poll or collection either. The deliveries ended after 129 and 96 s, and the books reconciled.
+- With office and clients on the same three cores, the office got 1.3 of them, and the run had no result when it was stopped after 285 s.
 - In one comparison on one core, `reconcile` took 8.3 s instead of 0.4.0's 0.16 s, and a close 8.9 s instead of 0.9 s. [The manual](../docs/office.md#speed) has the other figures.
