@@ -396,3 +396,19 @@ def test_list_refuses_a_refund_phrase_in_a_column_of_kinds(cooperative: Cooperat
 def test_debit_may_have_a_reference_in_scientific_notation(cooperative: Cooperative) -> None:
     save_mapping(cooperative, "date", "amount", "reference")
     assert import_file(cooperative, f"date;amount;reference\n{BOOKING_DATE};-9;2.1E+26\n") == {"outgoing": -900}
+
+
+@pytest.mark.parametrize("title", ["Währung:;EUR", "Umsätze in €", "Kontowährung;Euro", "Currency: TRY"])
+def test_refuses_a_file_whose_title_rows_name_another_currency(cooperative: Cooperative, title: str) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    table = f"date;amount;text\n{BOOKING_DATE};50;{REFERENCE}\n"
+    assert "but the currency is CHF" in get_import_error(cooperative, f"{title}\n{table}")
+    assert "but the currency is CHF" in get_list_error(cooperative, f"{title}\nreference;member_id;amount\nA;M1;50\n")
+    assert get_uncollected_minor(cooperative) == [0, 0]
+    assert import_file(cooperative, f"Währung:;CHF\n{table}") == {"credited": 5_000}
+
+
+def test_currency_column_overrides_the_title_rows(cooperative: Cooperative) -> None:
+    save_mapping(cooperative, "date", "amount", "text", "currency")
+    rows = f"{BOOKING_DATE};50;{REFERENCE};CHF\n{BOOKING_DATE};7;{REFERENCE};EUR\n"
+    assert import_file(cooperative, f"Accounts: CHF EUR\ndate;amount;text;currency\n{rows}") == {"credited": 5_000}

@@ -22,7 +22,7 @@ mod quoting;
 mod reader;
 mod writer;
 
-pub use amount::{is_known_currency, matches_currency};
+pub use amount::{find_other_currency, is_known_currency, matches_currency};
 pub use cell::Cell;
 pub use error::{MAX_LISTED_ERRORS, TableError, VisitError};
 pub use number::{NumberError, parse_fixed_point};

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use strum::{EnumString, IntoStaticStr};
 
 use crate::account::normalize_code;
+use crate::csv_currency::check_title_currency;
 use crate::{BankError, CsvMapping, CurrencyUnit};
 
 /// Bounds the values of one column that are collected from one file.
@@ -128,7 +129,7 @@ pub struct RowClassifier<'a> {
 
 impl<'a> RowClassifier<'a> {
     /// Every column of `table` must be one of `read_columns`, or be classified in `mapping`. The error names a column of
-    /// `mapping.values` that the file lacks.
+    /// `mapping.values` that the file lacks, or a title row with another currency than `currency`.
     pub fn new(
         file_name: &str,
         table: &Table,
@@ -136,6 +137,9 @@ impl<'a> RowClassifier<'a> {
         read_columns: &[&str],
         currency: CurrencyUnit<'a>,
     ) -> Result<Self, BankError> {
+        if mapping.currency_column.is_none() {
+            check_title_currency(file_name, table, currency.code)?;
+        }
         let exempt_titles = read_columns.iter().copied().chain(mapping.ignored_columns.iter().map(String::as_str));
         let exempt_keys = Vec::from_iter(exempt_titles.map(compute_column_key));
         let mut columns = Vec::new();

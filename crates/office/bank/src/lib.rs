@@ -7,6 +7,7 @@ mod archive;
 mod camt;
 mod csv_account;
 mod csv_balances;
+mod csv_currency;
 mod csv_export;
 mod csv_mapping;
 mod csv_suggestion;
