@@ -391,6 +391,18 @@ def test_pages_of_a_message_need_share_no_id(cooperative: Cooperative) -> None:
     assert get_balances(cooperative)["bank"] == 3_000
 
 
+def test_page_with_only_another_account_completes_its_own_message(cooperative: Cooperative) -> None:
+    cooperative.run_office("bank", "set-account", COOPERATIVE_IBAN)
+    import_file(cooperative, format_page(1, False, "MsgPgntn"))
+    account = format_element("Acct/Id/IBAN", HOST_IBAN)
+    page = format_page(2, True, "MsgPgntn", "S2").replace("<Ntry>", f"{account}<Ntry>")
+    path = cooperative.write_file("other-message.xml", page)
+    assert f"is about account={HOST_IBAN}" in cooperative.get_office_error("bank", "import", path)
+    assert len(cooperative.run_office("bank", "balance")["differences"]) == 1
+    assert import_file(cooperative, page.replace("<MsgId>S2-2", "<MsgId>S1-1")) == {}
+    assert get_balances(cooperative)["bank"] == 1_000
+
+
 def test_clerk_accepts_a_page_that_cannot_be_had(cooperative: Cooperative) -> None:
     for number, statement_id in [(1, "S1"), (1, "S2"), (2, "S2")]:
         import_file(cooperative, format_page(number, number == 2, "MsgPgntn", statement_id))

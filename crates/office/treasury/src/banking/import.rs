@@ -128,11 +128,14 @@ impl<'a> BankImporter<'a> {
         let accounts = Vec::from_iter(BTreeSet::from_iter(accounts));
         let is_iban = |account: &String| account.parse::<Iban>().is_ok();
         let is_own = |account: &String| ibans.iter().any(|iban| is_same_account(iban, account));
-        let file_name = file_name.into();
+        let (file_name, mut has_known_page) = (file_name.into(), false);
+        for statement in &file.statements {
+            has_known_page = has_known_page || StatementPages::new(self.treasury).is_of_known_message(statement)?;
+        }
         match (&ibans[..], &accounts[..]) {
             ([], [_, _, ..]) => return Err(BankingError::SeveralAccounts { file_name, accounts }.into()),
             ([], _) => return Ok(accounts.into_iter().find(is_iban)),
-            ([expected, ..], [account, ..]) if !accounts.iter().any(is_own) => {
+            ([expected, ..], [account, ..]) if !has_known_page && !accounts.iter().any(is_own) => {
                 let (account, expected) = (account.clone(), expected.clone());
                 return Err(BankingError::OtherAccount { file_name, account, expected }.into());
             }

@@ -61,6 +61,19 @@ impl<'a> StatementPages<'a> {
             .map(drop)
     }
 
+    /// Returns whether `statement` carries a page of a message of which a page is stored. The time alone does not
+    /// suffice: a bank writes the messages of all accounts at once, and a page of another one would hide a gap.
+    pub fn is_of_known_message(self, statement: &BankStatement) -> Result<bool> {
+        let Some(page) = statement.page.as_ref().filter(|page| page.is_of_message && !page.message_id.is_empty())
+        else {
+            return Ok(false);
+        };
+        let sql = "SELECT id FROM statement_pages
+                   WHERE source = ? AND message_id = ? AND is_of_message AND abs(creation_time - ?) <= ? LIMIT 1";
+        let parameters = (&statement.source, &page.message_id, page.creation_time, MAX_PAGE_DELAY_S);
+        Ok(self.treasury.find_row::<i64>(sql, parameters)?.is_some())
+    }
+
     /// The gaps beside the page `id` are accepted for as long as `transaction_id` is dismissed.
     pub fn accept_gap(self, id: i64, transaction_id: &str) -> Result<()> {
         self.treasury
