@@ -157,3 +157,18 @@ def test_report_does_not_hide_other_damage(cooperative: Cooperative, name: str) 
     path.write_bytes(path.read_bytes().replace(b"Beispiel", b"Beispial"))
     error = cooperative.get_office_error("-d", "new", "restore", f"0.4.0/{name}", "--passphrase-file=0.4.0/passphrase")
     assert "treasury.sqlite is damaged" in error
+
+
+@pytest.mark.parametrize("kind", ["backup", "mirror"])
+def test_output_path_inside_a_backup_or_a_mirror_is_refused(cooperative: Cooperative, kind: str) -> None:
+    cooperative.run_office(kind, "copy")
+    cooperative.run_office("mirror", "--stop")
+    (cooperative.directory / "link").symlink_to("copy/treasury")
+    files = read_files(cooperative.directory / "copy")
+    for path in ["copy/key.age", "copy/treasury/new.csv", "link/new.csv", "link/../key.age"]:
+        for command in [["export-journal", path], ["bank", "transactions", f"--csv={path}"]]:
+            assert "is inside the backup or mirror" in cooperative.get_office_error(*command)
+    assert read_files(cooperative.directory / "copy") == files
+    cooperative.write_file("manifest", "an unrelated file")
+    cooperative.run_office("export-journal", "copy/../journal.csv")
+    assert (cooperative.directory / "journal.csv").exists()

@@ -7,7 +7,7 @@ use std::process::{ExitCode, Stdio};
 use anyhow::{Context, ensure};
 use cowbridge_protocol::SoftwareVersion;
 use cowbridge_release::{Manifest, ReleaseFile, ReleaseKeys, SIGNATURE_NAMESPACE, TARGET, find_target};
-use cowbridge_runtime::write_atomically;
+use cowbridge_runtime::write_output_file;
 
 pub const DEFAULT_KEYS_PATH: &str = "/etc/cowbridge/release-keys";
 
@@ -118,7 +118,7 @@ fn read_base(file: &ReleaseFile, path: Option<PathBuf>) -> anyhow::Result<Vec<u8
 
 fn write_release(path: &Path, file: &ReleaseFile) -> anyhow::Result<()> {
     let bytes = file.encode();
-    write_atomically(path, |output| output.write_all(&bytes))?;
+    write_output_file(path, |output| output.write_all(&bytes))?;
     println!(
         "{}\nWrote {} bytes to {}.",
         String::from_utf8_lossy(file.get_manifest_bytes()),

@@ -38,6 +38,12 @@ pub trait FileFormat: PortableFile {
     fn write(&self, path: &Path) -> Result<(), RuntimeError> {
         write_atomically(path, |output| output.write_all(&self.encode_file()))
     }
+
+    /// Like [`Self::write`], for a `path` that a user has named.
+    fn write_output(&self, path: &Path) -> Result<(), RuntimeError> {
+        crate::check_output_path(path)?;
+        self.write(path)
+    }
 }
 
 /// What a charger is installed with.

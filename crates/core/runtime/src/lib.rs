@@ -11,6 +11,7 @@ mod files;
 pub mod installation;
 mod listener;
 mod memory;
+mod output_file;
 mod quorum_change;
 mod quorum_config;
 mod transport;
@@ -27,6 +28,7 @@ pub use files::{
 };
 pub use listener::{ACCEPT_RETRY_DELAY, bind_listener, bind_port_pair, spawn_connections};
 pub use memory::{allocate_for_other_threads, disable_huge_pages};
+pub use output_file::{check_output_path, write_output_file};
 pub use quorum_change::{check_quorum_change, record_quorum_sets, restore_recorded_sets};
 pub use quorum_config::QuorumConfig;
 pub use transport::{

@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use cowbridge_runtime::write_atomically;
+use cowbridge_runtime::write_output_file;
 use cowbridge_treasury::{
     CdrExporter, CdrOperator, CdrSummary, Currency, Grant, Grants, HostStatements, Journal, MakeGoodRow, MemberRow,
     Members, NetworkReports, Payable, Payments, Payout, Payouts, Periods, Prices, Reconciler, Reconciliation,
@@ -107,7 +107,7 @@ impl Query for ExportCdrs {
     type Output = CdrSummary;
 
     fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<CdrSummary> {
-        Ok(write_atomically(&self.output, |file| {
+        Ok(write_output_file(&self.output, |file| {
             CdrExporter::new(treasury).export_cdrs(self.period, &self.operator, file).map_err(io::Error::other)
         })?)
     }
@@ -182,7 +182,7 @@ impl Query for ExportJournal {
     type Output = u64;
 
     fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<u64> {
-        Ok(write_atomically(&self.output, |file| {
+        Ok(write_output_file(&self.output, |file| {
             Journal::new(treasury).export_journal(self.period, file).map_err(io::Error::other)
         })?)
     }
@@ -208,7 +208,7 @@ impl Query for ExportStatements {
         let encode_statement = |summary: &StatementSummary| -> anyhow::Result<String> {
             Ok(serde_json::to_string(&IssuedStatement::build(treasury, period, summary)?)?)
         };
-        write_atomically(&self.output, |file| {
+        write_output_file(&self.output, |file| {
             summaries
                 .iter()
                 .try_for_each(|summary| writeln!(file, "{}", encode_statement(summary).map_err(io::Error::other)?))

@@ -8,7 +8,7 @@ use anyhow::ensure;
 use cowbridge_charger_service::{ChargerConfig, export_bundle, query_live_state};
 use cowbridge_ledger::{LogState, PostingKind};
 use cowbridge_node::{AppliedEntry, Replica};
-use cowbridge_runtime::{RuntimeError, write_atomically};
+use cowbridge_runtime::{RuntimeError, write_output_file};
 use cowbridge_tables::{OrEmpty, TableWriter};
 use indicatif::ProgressBar;
 use jiff::Timestamp;
@@ -48,7 +48,7 @@ pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Resu
              be incomplete; let phones visit, or pass --allow-incomplete"
         );
         let progress = ProgressBar::new(status.applied_entry_count);
-        write_atomically(path, |output| write_ledger(node.get_replica(), output, &progress)).map_err(|error| {
+        write_output_file(path, |output| write_ledger(node.get_replica(), output, &progress)).map_err(|error| {
             match error {
                 // The archive is at fault, not the output file.
                 RuntimeError::Io { source, .. } if source.kind() == ErrorKind::InvalidData => {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use cowbridge_charger_service::{ChargerConfig, Meter};
 use cowbridge_office_service::app_config::parse_app_url;
-use cowbridge_runtime::write_atomically;
+use cowbridge_runtime::write_output_file;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use qrcode::render::svg;
 use qrcode::{EcLevel, QrCode};
@@ -71,6 +71,6 @@ pub fn write_labels(config: &ChargerConfig, name: &str, app_url: &str, output: &
             body { @for &connector in &connectors { (render_label(app_url, name, connector)?) } }
         }
     };
-    write_atomically(output, |file| file.write_all(page.0.as_bytes()))?;
+    write_output_file(output, |file| file.write_all(page.0.as_bytes()))?;
     Ok(connectors.len())
 }

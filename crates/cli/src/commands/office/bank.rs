@@ -12,7 +12,7 @@ use cowbridge_office_service::bank::{
 use cowbridge_office_service::imports::InputFile;
 use cowbridge_office_service::lookup::SearchPayments;
 use cowbridge_office_service::reports::GetCurrency;
-use cowbridge_runtime::write_atomically;
+use cowbridge_runtime::write_output_file;
 use cowbridge_treasury::banking::{
     AccountHolder, BankAccount, BankTransactionRow, PaymentFile, PlannedTransfer, Transfer,
 };
@@ -342,5 +342,5 @@ fn create_payment_file(client: &Client, output: &Path, execution_date: Option<Da
 
 fn write_payment_file(client: &Client, file_id: &str, output: &Path) -> anyhow::Result<()> {
     let contents = client.call(GetPaymentFile { file_id: file_id.into() })?;
-    Ok(write_atomically(output, |file| file.write_all(contents.as_bytes()))?)
+    Ok(write_output_file(output, |file| file.write_all(contents.as_bytes()))?)
 }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use cowbridge_office_service::invitations::{CreateInvitation, InviteNewMembers, ListInvitations, RevokeInvitation};
+use cowbridge_runtime::check_output_path;
 use cowbridge_storage::sync_parent_directory;
 use cowbridge_tables::TableWriter;
 use serde_json::json;
@@ -39,6 +40,7 @@ pub enum Command {
 
 /// Codes cannot be shown again, so the file is created first and never overwritten.
 fn invite_all(client: &Client, path: &Path) -> anyhow::Result<usize> {
+    check_output_path(path)?;
     let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
     let file = file.with_context(|| format!("cannot create {}", path.display()))?;
     let invitations = client.call(InviteNewMembers).inspect_err(|_| _ = std::fs::remove_file(path))?;

@@ -10,7 +10,7 @@ use cowbridge_office_service::charger_keys::IssuedCharger;
 use cowbridge_runtime::installation::{
     INSTALLATION_EXTENSION, InstallationFile, InstallationRequest, REQUEST_EXTENSION, list_files,
 };
-use cowbridge_runtime::{PortableFile, write_atomically};
+use cowbridge_runtime::{PortableFile, write_output_file};
 use serde_json::json;
 
 use super::output::Output;
@@ -104,7 +104,7 @@ impl Machine {
     ) -> anyhow::Result<Output> {
         let (field, path) = match &self.destination {
             Destination::File(path) => {
-                write_atomically(path, |output| output.write_all(&file_bytes))
+                write_output_file(path, |output| output.write_all(&file_bytes))
                     .context("the charger is issued, but its file is not written; repeat the command")?;
                 ("file", path.clone())
             }

@@ -10,7 +10,7 @@ use cowbridge_office_service::reports::{
     ListPayouts, ListStrandedCredit, ListUnmatchedGrants, Reconcile,
 };
 use cowbridge_office_service::restore::ListHeldPayments;
-use cowbridge_runtime::write_atomically;
+use cowbridge_runtime::write_output_file;
 use cowbridge_tables::TableWriter;
 use cowbridge_treasury::{
     CdrOperator, Grant, HeldPayment, MakeGoodRow, Payable, PaymentRow, Payout, Reconciliation, SessionRow, Statement,
@@ -117,7 +117,7 @@ impl CsvOption {
     /// Writes the file if one was asked for, and returns the table as text.
     pub fn emit_table(&self, table: &Table) -> anyhow::Result<String> {
         if let Some(path) = &self.csv {
-            write_atomically(path, |output| {
+            write_output_file(path, |output| {
                 let mut writer = TableWriter::new(output, table.columns)?;
                 for row in &table.rows {
                     writer.write_row(&Vec::from_iter(row.iter().map(|cell| cell as &dyn Display)))?;
@@ -372,7 +372,7 @@ fn export_cdrs(client: &Client, arguments: CdrArguments) -> anyhow::Result<Outpu
 
 fn write_printable_statements(client: &Client, period: u32, path: &Path) -> anyhow::Result<usize> {
     let _spinner = super::start_spinner("writing statements");
-    Ok(write_atomically(path, |file| {
+    Ok(write_output_file(path, |file| {
         write_statement_archive(&client.office, &Actor::Shell, period, file, &Default::default())
             .map_err(std::io::Error::other)
     })?)

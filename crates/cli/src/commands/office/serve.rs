@@ -11,7 +11,7 @@ use cowbridge_console::{serve_console, serve_metrics};
 use cowbridge_member_api::MemberServer;
 use cowbridge_office_service::staff::{AddStaff, ListStaff, PasswordHash};
 use cowbridge_office_service::{Actor, Daemon, Execute, OfficeDirectory, OfficeService};
-use cowbridge_runtime::write_atomically;
+use cowbridge_runtime::write_output_file;
 use cowbridge_treasury::{Role, StaffAccount};
 use serde_json::json;
 
@@ -39,7 +39,7 @@ fn create_first_account(service: &OfficeService, path: &Path) -> anyhow::Result<
         return Ok(());
     }
     if !path.exists() {
-        write_atomically(path, |output| writeln!(output, "{}", super::staff::generate_password()))?;
+        write_output_file(path, |output| writeln!(output, "{}", super::staff::generate_password()))?;
     }
     let password = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let password_hash = PasswordHash::new(password.trim())

@@ -53,7 +53,7 @@ fn write_request(directory: &PhoneDirectory, arguments: RequestArguments) -> any
     }
     ensure!(!top_up.parts_wh.is_empty(), "every charger in the roster is retired, convicted or accused");
     let request = RequestFile { network: *phone.get_directory().get_network(), top_up };
-    request.write(&arguments.output)?;
+    request.write_output(&arguments.output)?;
     println!("Wrote {}, which asks for {}:", arguments.output.display(), format_kwh(arguments.amount_wh));
     for &(charger, amount_wh) in &request.top_up.parts_wh {
         println!("  {} at {}", format_kwh(amount_wh), phone.get_directory().format_charger(charger));

@@ -52,7 +52,7 @@ pub fn create_wallet(directory: &PhoneDirectory, arguments: InitArguments) -> an
 pub fn back_up_wallet(directory: &PhoneDirectory, arguments: BackupArguments) -> anyhow::Result<ExitCode> {
     let phone = directory.inspect_phone()?;
     ensure!(!arguments.output.exists(), "{} exists; refusing to overwrite it", arguments.output.display());
-    BackupFile::new(&phone).write(&arguments.output)?;
+    BackupFile::new(&phone).write_output(&arguments.output)?;
     println!("Wrote {}. It holds the secret key and the receipts.", arguments.output.display());
     Ok(ExitCode::SUCCESS)
 }

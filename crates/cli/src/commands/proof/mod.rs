@@ -83,7 +83,7 @@ fn export_proof(ExportArguments { charger: name, config, output }: ExportArgumen
     let evidence = node.get_evidence().get(&accused).cloned();
     let evidence = evidence.with_context(|| format!("this charger holds no evidence against {name:?}"))?;
     let enrolment = directory.get_enrolment(accused).cloned();
-    ProofFile { network: *directory.get_network(), accused, enrolment, evidence }.write(&output)?;
+    ProofFile { network: *directory.get_network(), accused, enrolment, evidence }.write_output(&output)?;
     println!("Wrote the evidence against {name} to {}", output.display());
     Ok(())
 }
