@@ -46,7 +46,9 @@ too: Inn was owed 5.43 instead of 3.33, of which the former host had been paid 2
 of closed periods, and neither it nor a later reassignment moves them. A lost reassignment that no phone has carried cannot say so.
 
 Events are ordered by the office's clock. A restored office whose clock is behind a lost event can order the two wrongly.
-Records of 0.4.0 have no events, so such a lost change needs its `first_entry`.
+Records of 0.4.0 have no events, so such a lost change needs its `first_entry`. The migration keeps the times of the changes that
+0.4.0 has imported. Any other such record puts the later handovers at its charger in doubt, until a period with one of them is closed.
+Taking the record's position instead would bring back the guess of which import repeats which record.
 
 ## Impossible dates
 

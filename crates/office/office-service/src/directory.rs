@@ -46,7 +46,7 @@ impl PortableFile for UnissuedKey {
 
 impl OfficeDirectory {
     /// Opens the office, and locks its directories until it is dropped.
-    fn open_office(&self, time: i64) -> anyhow::Result<Office> {
+    pub fn open_office(&self, time: i64) -> anyhow::Result<Office> {
         let secure = self.lock_secure_directory()?;
         let network = GenesisFile::read(&self.path.join(GENESIS_FILE))?.unseal_network(&load_identity(&secure)?)?;
         let config_path = self.path.join(CONFIG_FILE);

@@ -67,8 +67,8 @@ fn list_payout_alarms(treasury: &Treasury) -> anyhow::Result<Vec<Alarm>> {
     let mut alarms = Vec::new();
     for (charger, former_payee) in Tenures::new(treasury).list_doubtful_handovers()? {
         let message = format!(
-            "The clock of {charger} may be wrong, so its dates do not show which sales belong to its former host \
-             {former_payee}. Enter the first entry after that handover"
+            "The dates at {charger} do not show which sales belong to its former host {former_payee}: its clock may be \
+             wrong, or a restore has lost an earlier import. Enter the first entry after that handover"
         );
         alarms.push(Alarm { kind: AlarmKind::DoubtfulHandover, subject: charger, message });
     }

@@ -139,7 +139,7 @@ fn render_tenures(view: &View, charger: &ChargerDetails) -> Markup {
         let basis = match tenure.basis {
             Basis::Reading => render_badge(Severity::Success, "read at the charger"),
             Basis::Estimate | Basis::Dates => render_badge(Severity::Neutral, "by the charger's clock"),
-            Basis::Doubt => render_badge(Severity::Error, "the clock may be wrong"),
+            Basis::Doubt => render_badge(Severity::Error, "the date may be wrong"),
         };
         let first_entry =
             tenure.end_sequence.map_or(format!("{} or later", tenure.held_length), |sequence| sequence.to_string());

@@ -28,7 +28,7 @@ fn execute_sql(cooperative: &Cooperative, sql: &str) {
     rusqlite::Connection::open(cooperative.get_directory().get_database_path()).unwrap().execute_batch(sql).unwrap();
 }
 
-fn correct_host(cooperative: &Cooperative, payee: &str) -> usize {
+pub fn correct_host(cooperative: &Cooperative, payee: &str) -> usize {
     cooperative
         .call(ImportChargers(build_file(&format!("charger_id,payee,takes_earnings\nC5,{payee},yes"))))
         .changed_count
@@ -38,7 +38,7 @@ fn build_mark_paid(cooperative: &Cooperative, reference: &str) -> MarkPaid {
     MarkPaid { ids: cooperative.call(ListPayables).iter().map(|row| row.id).collect(), reference: reference.into() }
 }
 
-fn set_host(cooperative: &Cooperative, payee: &str) {
+pub fn set_host(cooperative: &Cooperative, payee: &str) {
     cooperative.advance_time(600);
     cooperative.call(ImportChargers(build_file(&format!("charger_id,payee\nC5,{payee}"))));
     cooperative.advance_time(600);
@@ -67,7 +67,7 @@ fn resolve_doubt(cooperative: &Cooperative, first_entry: u32) {
     assert!(!list_alarm_kinds(cooperative).contains(&"doubtful_handover".into()));
 }
 
-fn create_cooperative() -> Cooperative {
+pub fn create_cooperative() -> Cooperative {
     let mut cooperative = Cooperative::new(1);
     set_host(&cooperative, "Dairy");
     cooperative.buy_credit(0, ChargerId(5), "A", "100.00");
@@ -75,7 +75,7 @@ fn create_cooperative() -> Cooperative {
 }
 
 /// Returns what is payable to Dairy and to Inn afterwards.
-fn close_period(cooperative: &Cooperative) -> [i64; 2] {
+pub fn close_period(cooperative: &Cooperative) -> [i64; 2] {
     cooperative.call(ClosePeriod::default());
     let payables = cooperative.call(ListPayables);
     ["Dairy", "Inn"].map(|payee| {
@@ -909,4 +909,54 @@ fn reassignment_moves_no_earnings_of_a_period_whose_close_is_lost() {
         let case = format!("is_repeated={is_repeated} is_record_back_first={is_record_back_first}");
         assert_eq!(close_period(&cooperative), [1_300, 2_150], "{case}");
     }
+}
+
+/// Like [`lose_host_change`], with a record that has no events, as those of release 0.4.0. Returns Inn's first entry too.
+fn lose_legacy_host_change() -> (Cooperative, u32) {
+    let mut cooperative = create_cooperative();
+    cooperative.charge_car(0, 5, 10_000);
+    cooperative.spread_updates();
+    cooperative.back_up_office();
+    let (first_entry, time) = (read_next_entry(&cooperative), cooperative.advance_time(600));
+    cooperative.service = None;
+    cooperative.get_directory().open_office(time).unwrap().sign_host_events(ChargerId(5), &[], time).unwrap();
+    cooperative.restart_office();
+    cooperative.charge_car(0, 5, 50_000);
+    cooperative.spread_updates();
+    cooperative.advance_time(DAY_S);
+    cooperative.restore_on_new_machine();
+    (cooperative, first_entry)
+}
+
+#[test]
+fn repeated_host_change_of_release_0_4_0_needs_its_first_entry() {
+    for is_record_back_first in [false, true] {
+        let (mut cooperative, first_entry) = lose_legacy_host_change();
+        is_record_back_first.then(|| cooperative.spread_updates());
+        set_host(&cooperative, "Inn");
+        cooperative.spread_updates();
+        cooperative.call(Resume::default());
+        resolve_doubt(&cooperative, first_entry);
+        assert_eq!(close_period(&cooperative), [300, 1_500], "is_record_back_first={is_record_back_first}");
+        // A handover of a later period is not in doubt.
+        set_host(&cooperative, "Dairy");
+        cooperative.charge_car(0, 5, 1_000);
+        cooperative.spread_updates();
+        assert_eq!(close_period(&cooperative), [330, 1_500], "is_record_back_first={is_record_back_first}");
+    }
+}
+
+#[test]
+fn host_change_that_release_0_4_0_has_imported_raises_no_doubt() {
+    let mut cooperative = create_cooperative();
+    let time = cooperative.advance_time(600);
+    cooperative.service = None;
+    // The migration derives this row from `host_imports`.
+    execute_sql(&cooperative, &format!("INSERT INTO legacy_host_changes VALUES (5, {time}, 0)"));
+    cooperative.get_directory().open_office(time).unwrap().sign_host_events(ChargerId(5), &[], time).unwrap();
+    cooperative.restart_office();
+    cooperative.charge_car(0, 5, 10_000);
+    set_host(&cooperative, "Inn");
+    cooperative.spread_updates();
+    assert_eq!(close_period(&cooperative), [300, 0]);
 }

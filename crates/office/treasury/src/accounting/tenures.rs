@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use cowbridge_office::{ClosedEarnings, HostEvent, HostEventKind, Office};
+use cowbridge_office::{AccountReader, ClosedEarnings, HostEvent, HostEventKind, Office};
 use cowbridge_protocol::{ChargerId, RecordNumber};
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +26,8 @@ pub enum Basis {
     Reading,
     /// It is the first sale that is dated after the handover.
     Estimate,
-    /// Like `Estimate`, at a charger whose clock may be wrong. The period cannot be closed without a reading.
+    /// Like `Estimate`, but the charger's clock may be wrong, or the import may repeat a lost change of release 0.4.0.
+    /// The period cannot be closed without a reading.
     Doubt,
     /// Each sale goes by its own date. Only tenures from before schema version 5 have this basis.
     Dates,
@@ -143,7 +144,13 @@ impl<'a> Tenures<'a> {
             if self.treasury.execute(sql, (number, charger))? == 0 {
                 continue;
             }
-            for event in office.read_host_events(number) {
+            let events = office.read_host_events(number);
+            if events.is_empty() {
+                let sql = "INSERT OR IGNORE INTO legacy_host_changes VALUES (?, ?, 1)";
+                self.treasury
+                    .execute(sql, (charger, AccountReader::new(office).find_signing_time(number).unwrap_or(0)))?;
+            }
+            for event in events {
                 changed_chargers.extend(self.insert_event(charger, &event, event.time)?.then_some(charger));
             }
         }
@@ -299,7 +306,17 @@ impl<'a> Tenures<'a> {
 
     /// Marks the estimates that rest on a misdated sale of the open period, or that the clock offset which the charger
     /// reports would change. That offset comes from anonymous visitors, so it may ask for a reading but never moves money.
+    ///
+    /// Also marks each handover that may repeat a lost change of release 0.4.0: all that follow it, up to the end of the
+    /// first period that has one.
     pub fn mark_doubtful_estimates(self) -> Result<()> {
+        let sql = "UPDATE former_hosts AS tenure SET basis = 'doubt'
+             WHERE basis IN ('estimate', 'dates') AND period IN open_period AND EXISTS (
+                 SELECT 1 FROM legacy_host_changes AS lost
+                 WHERE lost.charger = tenure.charger AND is_lost AND lost.time < tenure.end_time AND NOT EXISTS (
+                     SELECT 1 FROM former_hosts AS closed
+                     WHERE closed.charger = lost.charger AND closed.end_time > lost.time AND closed.period < tenure.period))";
+        self.treasury.execute(sql, [])?;
         let sql = "UPDATE former_hosts AS tenure SET basis = 'doubt' FROM chargers
              WHERE chargers.charger = tenure.charger AND basis = 'estimate' AND (
                  EXISTS (SELECT 1 FROM misdated_sales WHERE charger = tenure.charger AND period IN open_period

@@ -132,7 +132,7 @@ pub enum Caveat {
     UnmatchedGrants { grant_count: u32 },
     #[error("{sale_count} sales of retired chargers are not booked; accept or reject them, see `office late-sales`")]
     LateSales { sale_count: u32 },
-    #[error("the handover at charger={charger:?} needs its first entry, because the clock there may be wrong")]
+    #[error("the handover at charger={charger:?} needs its first entry, because its position in the log is in doubt")]
     DoubtfulHandover { charger: String },
 }
 

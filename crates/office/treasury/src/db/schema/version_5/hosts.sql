@@ -26,6 +26,13 @@ CREATE TABLE host_events (
 ) STRICT, WITHOUT ROWID;
 -- The office records whose events are in `host_events`.
 CREATE TABLE host_records (record INTEGER PRIMARY KEY) STRICT;
+-- The host changes that release 0.4.0 has signed. Their records have no events, so one that a restore has lost cannot
+-- be applied. `is_lost` is set if this database has neither imported nor repeated it.
+CREATE TABLE legacy_host_changes (
+    charger INTEGER NOT NULL, time INTEGER NOT NULL, is_lost INTEGER NOT NULL, PRIMARY KEY (charger, time)
+) STRICT, WITHOUT ROWID;
+INSERT INTO legacy_host_changes
+SELECT charger, time, 0 FROM host_imports UNION SELECT charger, lost_time, 0 FROM host_imports WHERE lost_time NOT NULL;
 DROP TABLE host_imports;
 
 -- When the office signed the newest grant that the final entries of each log cite.
