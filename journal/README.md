@@ -92,6 +92,7 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [Record identity after a restore](record-epochs.md)
 - [Charger indexes, names and keys across copies of the office](charger-indexes.md)
 - [Decisions that a restore loses](lost-decisions.md)
+- [Refunds that a restore has lost](lost-refunds.md)
 - [A member's position is a pure function](member-position.md)
 - [A treasurer confirms each CSV format](bank-confirmed-formats.md)
 - [A host's tenure is a range of log positions](host-tenures.md)

@@ -2,10 +2,17 @@
 //! fail. Remove `should_panic` together with the bug.
 
 use std::fs;
+use std::sync::atomic::Ordering;
 
+use cowbridge_office_service::accounts::{Block, CloseAccount};
 use cowbridge_office_service::backup::SetMirror;
+use cowbridge_office_service::money::{ChargeBack, RefundAccount, RefundPayment};
+use cowbridge_office_service::restore::Resume;
+use cowbridge_treasury::{Account, DAY_S};
 
 use crate::cooperative::Cooperative;
+use crate::host_changes::{close_period, correct_host, create_cooperative, set_host};
+use crate::lost_refunds::lose_refund;
 
 #[test]
 #[should_panic(expected = "the restored books have the payment")]
@@ -26,4 +33,72 @@ fn payment_after_the_stop_of_an_unreachable_mirror_survives_a_restore() {
     });
     assert_eq!(control, 1, "control");
     assert_eq!(payment_count, 1, "the restored books have the payment");
+}
+
+#[test]
+#[should_panic(expected = "the newer host has the sale")]
+fn host_change_under_a_slow_office_clock_follows_a_lost_one() {
+    let [control, payouts_minor] = [0, -DAY_S / 2].map(|clock_error_s| {
+        let mut cooperative = create_cooperative();
+        cooperative.back_up_office();
+        cooperative.advance_time(DAY_S);
+        set_host(&cooperative, "Mill");
+        cooperative.spread_updates();
+        cooperative.office_clock_error_s.store(clock_error_s, Ordering::Relaxed);
+        cooperative.restore_on_new_machine();
+        set_host(&cooperative, "Inn");
+        cooperative.office_clock_error_s.store(0, Ordering::Relaxed);
+        cooperative.charge_car(0, 5, 10_000);
+        cooperative.spread_updates();
+        cooperative.call(Resume::default());
+        close_period(&cooperative)
+    });
+    assert_eq!(control, [0, 300], "control");
+    assert_eq!(payouts_minor, [0, 300], "the newer host has the sale");
+}
+
+#[test]
+#[should_panic(expected = "the former host keeps the closed period")]
+fn reassignment_that_no_phone_has_carried_moves_no_earnings_of_a_lost_close() {
+    let [control, payouts_minor] = [true, false].map(|is_change_carried| {
+        let mut cooperative = create_cooperative();
+        cooperative.back_up_office();
+        for energy_wh in [10_000, 5_000] {
+            close_period(&cooperative);
+            cooperative.charge_car(0, 5, energy_wh);
+            cooperative.spread_updates();
+        }
+        correct_host(&cooperative, "Inn");
+        is_change_carried.then(|| cooperative.spread_updates());
+        cooperative.advance_time(DAY_S);
+        cooperative.restore_on_new_machine();
+        cooperative.spread_updates();
+        correct_host(&cooperative, "Inn");
+        cooperative.call(Resume::default());
+        close_period(&cooperative)
+    });
+    assert_eq!(control, [300, 150], "control");
+    assert_eq!(payouts_minor, [300, 150], "the former host keeps the closed period");
+}
+
+/// The unpaid refund of C makes the member's refunds exceed the lost transfer, which has refunded B.
+#[test]
+#[should_panic(expected = "the chargeback cancels the account's refund")]
+fn chargeback_beside_a_lost_and_an_unpaid_refund_leaves_no_debt() {
+    let [control, debt_minor] = [false, true].map(|has_unpaid_refund| {
+        let mut cooperative = lose_refund();
+        if has_unpaid_refund {
+            cooperative.import_payments("C,M0,10.00");
+            cooperative.call(RefundPayment { reference: "C".into() });
+        }
+        cooperative.call(RefundPayment { reference: "B".into() });
+        cooperative.call(Block { member: "M0".into() });
+        cooperative.spread_updates();
+        cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 0 });
+        cooperative.call(RefundAccount { member: "M0".into(), is_forfeited: false });
+        cooperative.call(ChargeBack { reference: "A".into() });
+        cooperative.get_balances_minor([Account::Chargebacks])
+    });
+    assert_eq!(control, [0], "control");
+    assert_eq!(debt_minor, [0], "the chargeback cancels the account's refund");
 }

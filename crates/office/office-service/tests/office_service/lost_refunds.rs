@@ -14,7 +14,7 @@ use crate::cooperative::{Cooperative, build_file};
 use crate::lost_decisions::{collect_by_phone, release_all_payments};
 
 /// M0 has collected A of 40.00. A lost file has refunded B of 20.00, which is uncollected in the backup.
-fn lose_refund() -> Cooperative {
+pub fn lose_refund() -> Cooperative {
     let mut cooperative = Cooperative::new(1);
     cooperative.buy_credit(0, ChargerId(0), "A", "40.00");
     cooperative.import_payments("B,M0,20.00");

@@ -16,6 +16,7 @@ mod forgiveness;
 mod host_changes;
 mod imports;
 mod known_issues;
+mod known_issues_books;
 mod known_issues_restores;
 mod late_histories;
 mod late_sales;
