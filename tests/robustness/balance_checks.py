@@ -6,18 +6,7 @@ from decimal import Decimal
 from fractions import Fraction
 
 from history import FORKED_CHARGER, PAYOUT_MINOR_PER_KWH, PRICE_MINOR_PER_KWH, STOPPED_CHARGERS, History, Ledger
-from promise_checks import Check, get_reference_ledger, sum_caps, sum_spending
-
-ADVANCE_SIGNS = {"advance": 1, "repayment": -1}
-
-
-def sum_advances(ledger: Ledger) -> Counter[tuple[str, int]]:
-    """Return what is advanced and not repaid, by charger and driver."""
-    advances_wh: Counter[tuple[str, int]] = Counter()
-    for charger, rows in ledger.items():
-        for row in rows:
-            advances_wh[charger, row.driver] += ADVANCE_SIGNS.get(row.operation, 0) * row.amount_wh
-    return advances_wh
+from promise_checks import Check, get_reference_ledger, sum_advances, sum_booked_spending, sum_caps
 
 
 def sum_debts(ledger: Ledger) -> Counter[int]:
@@ -30,13 +19,13 @@ def sum_debts(ledger: Ledger) -> Counter[int]:
 
 def check_phone_balances_equal_books(history: History) -> Iterator[str]:
     """Each phone, also a restored or cloned one, shows the office's balance and debt to the watt-hour."""
-    ledger = get_reference_ledger(history)
-    caps_wh, spent_wh, debts_wh = sum_caps(history), sum_spending(ledger), sum_debts(ledger)
+    spent_wh, debts_wh = sum_booked_spending(history), sum_debts(get_reference_ledger(history))
     for phone, balance in history.final_balances.items():
         statement = history.final_statements[driver := balance["driver"]]
         terms, booked_wh = statement["balance"], statement["closing"]["credit_wh"]
         office_wh = terms["escrow_wh"] + terms["in_transit_wh"] - statement["owed_wh"]
-        expected_wh = caps_wh[driver] - spent_wh[driver] - debts_wh[driver] - terms["written_off_wh"]
+        # `check_top_ups_credit_once` compares `granted_wh` with the purchases.
+        expected_wh = terms["granted_wh"] - spent_wh[driver] - debts_wh[driver] - terms["written_off_wh"]
         available_wh, owed_wh = (sum(item["amount_wh"] for item in balance[key]) for key in ["available", "debts"])
         # The last two rounds of the drain have added no entry, so no credit may be in transit.
         listed_wh = available_wh + balance["reserve_wh"] - owed_wh
@@ -48,11 +37,11 @@ def check_phone_balances_equal_books(history: History) -> Iterator[str]:
 def check_member_money(history: History) -> Iterator[str]:
     """What each member paid equals the cost of their sessions, less what is forgiven, plus their balance's value."""
     ledger = get_reference_ledger(history)
-    caps_wh, used_wh = sum_caps(history), sum_spending(ledger) + sum_debts(ledger)
-    # An overdraft is repaid energy for energy, and the cooperative takes the difference in rounding.
+    caps_wh, used_wh = sum_caps(history), sum_booked_spending(history) + sum_debts(ledger)
+    # Forgiveness is valued apart from its sessions, and the cooperative takes the difference in rounding.
     rounding_minor: Counter[str] = Counter()
     for entry in history.final_journal:
-        if entry["kind"] == "overdraft repaid":
+        if entry["kind"] == "adjustment":
             sign = (entry["credit"] == "losses") - (entry["debit"] == "losses")
             rounding_minor[entry["party"]] += sign * int(Decimal(entry["amount"]) * 100)
     for driver, statement in history.final_statements.items():
@@ -64,6 +53,8 @@ def check_member_money(history: History) -> Iterator[str]:
         left_minor = closing["credit_minor"] + closing["written_off_minor"] - closing["debt_minor"]
         if not expected_minor == paid_minor == cost_minor + left_minor + rounding_minor[f"#{driver}"]:
             yield f"{driver=} has {paid_minor=}, {cost_minor=} and {closing}, for expected_minor={expected_minor}"
+        if abs(rounding_minor[f"#{driver}"]) > 1:
+            yield f"{driver=} has adjustments of {rounding_minor[f'#{driver}']} minor units under a single price"
         # Each session is rounded to a whole minor unit, and so is the credit that was written off.
         max_error_minor = Fraction(len(costs_minor) + 1, 2)
         if abs(cost_minor - Fraction(used_wh[driver] * PRICE_MINOR_PER_KWH, 1_000)) > max_error_minor:

@@ -123,6 +123,8 @@ class History:
     replacements: list[Any] = field(default_factory=list)
     # The rest is recorded after the drain.
     final_late_sales: list[Any] = field(default_factory=list)
+    # The charger, sequence number, driver and amount of each repayment by a deposit or a transfer that was once late.
+    final_late_repayments: list[tuple[str, int, int, int]] = field(default_factory=list)
     final_phones: list[str] = field(default_factory=list)
     final_purchases: list[Purchase] = field(default_factory=list)
     final_ledgers: dict[str, Ledger] = field(default_factory=dict)

@@ -3,12 +3,14 @@
 The seed fixes each phone's choices and the order of the faults. The scheduler decides how they interleave.
 """
 
+import contextlib
 import csv
 import itertools
 import json
 import os
 import random
 import shutil
+import sqlite3
 import tempfile
 import threading
 from collections.abc import Callable
@@ -280,6 +282,14 @@ class LoadRun:
                 phone.top_up(name)
                 self.history.final_purchases.append(phone.buy_energy(name))
 
+    def read_late_repayments(self) -> list[tuple[str, int, int, int]]:
+        """No command exports these entries, so read their postings from the office's index of the ledger."""
+        sql = """SELECT name, sequence, driver, -change_wh FROM late_debt_changes JOIN chargers USING (charger)
+                 WHERE payment_sequence IS NULL ORDER BY charger, sequence, position"""
+        path = self.deployment.directory / OFFICE / "treasury/treasury.sqlite"
+        with contextlib.closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)) as database:
+            return database.execute(sql).fetchall()
+
     def record_final_state(self) -> None:
         deployment, history = self.deployment, self.history
         self.run_on_phones(Phone.record_receipts)
@@ -298,6 +308,7 @@ class LoadRun:
         for name in {sale["charger"] for sale in history.final_late_sales if sale["state"] == "open"}:
             deployment.require_command("office", "late-sales", "reject", name)
         deployment.record_reconciliation()
+        history.final_late_repayments = self.read_late_repayments()
         history.final_stranded_credits = deployment.run_office("stranded")
         for driver in {phone.driver for phone in self.phones}:
             history.final_statements[driver] = deployment.run_office("statement", f"#{driver}")

@@ -10,7 +10,7 @@ import balance_checks
 import promise_checks as checks
 import pytest
 from allowance_run import AllowanceRun
-from history import FORKED_CHARGER, RETIRED_CHARGER, History
+from history import FORKED_CHARGER, PRICE_MINOR_PER_KWH, RETIRED_CHARGER, History
 
 pytest_plugins = ["office_fixtures"]
 
@@ -21,7 +21,7 @@ def history(cowbridge_executable: str) -> History:
 
 
 def test_run_leaves_debts_at_stopped_chargers_and_at_others(history: History) -> None:
-    creditors = {charger for charger, _ in +balance_checks.sum_advances(checks.get_reference_ledger(history))}
+    creditors = {charger for charger, _ in +checks.sum_advances(checks.get_reference_ledger(history))}
     assert creditors > {FORKED_CHARGER, RETIRED_CHARGER}
     assert {"fork", "retire", "clone_wallet", "restore_wallet"} <= {kind for kind, _ in history.faults}
 
@@ -60,12 +60,24 @@ def omit_forgiven_debts(history: History) -> None:
     history.final_statements[history.final_balances["debtor"]["driver"]]["forgiven_debts"].clear()
 
 
+def omit_late_repayment_from_books(history: History) -> None:
+    history.final_late_repayments.append((RETIRED_CHARGER, 2**31, history.final_balances["debtor"]["driver"], 1))
+
+
+def add_surplus_without_late_repayment(history: History) -> None:
+    statement = history.final_statements[history.final_balances["debtor"]["driver"]]
+    statement["balance"]["granted_wh"] += 1_000
+    statement["closing"]["debt_minor"] += PRICE_MINOR_PER_KWH
+
+
 @pytest.mark.parametrize(
     ("corrupt_history", "check"),
     [
         (hide_debt_from_clone, balance_checks.check_phone_balances_equal_books),
         (leave_credit_in_transit, balance_checks.check_phone_balances_equal_books),
         (omit_forgiven_debts, balance_checks.check_member_money),
+        (omit_late_repayment_from_books, checks.check_books_balance),
+        (add_surplus_without_late_repayment, checks.check_top_ups_credit_once),
     ],
 )
 def test_check_detects_violation(

@@ -34,12 +34,18 @@ def test_stale_copy_of_the_office_sells_credit_and_books_the_lost_grant(cooperat
     office, copy = cooperative.directory / "office", cooperative.directory / "copy"
     cooperative.import_payments("reference,member_id,amount\nBANK-1,M1,20.00\nBANK-2,M2,8.00\n")
     shutil.copytree(office, copy)
-    for phone, member in [("first", "M1"), ("second", "M2")]:
-        cooperative.create_phone(phone)
-        cooperative.answer_request(phone, "collect", f"--member={member}")
-        if copy.exists():
-            shutil.rmtree(office)
-            copy.rename(office)
+    cooperative.create_phone("first")
+    cooperative.answer_request("first", "collect", "--member=M1")
+    shutil.rmtree(office)
+    copy.rename(office)
+    cooperative.create_phone("second")
+    # The original may have credited that payment too.
+    collection = cooperative.answer_request("second", "collect", "--member=M2")
+    assert (collection["amount_wh"], collection["held_payment_count"]) == (0, 1)
+    cooperative.run_office("release-payments", "BANK-2")
+    options = ["--kwh=1", "--charger=C0", "--output=second.request"]
+    cooperative.run_command("phone", "-d", "second", "top-up", "request", *options)
+    assert cooperative.answer_request("second", "collect", "--member=M2")["amount_wh"] == 20_000
     cooperative.start_all()
 
     receipts = [cooperative.plug_in(phone, "C0", "--kwh=100")["receipt"] for phone in ["first", "second"]]
