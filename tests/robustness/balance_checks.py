@@ -44,6 +44,7 @@ def check_member_money(history: History) -> Iterator[str]:
         if entry["kind"] == "adjustment":
             sign = (entry["credit"] == "losses") - (entry["debit"] == "losses")
             rounding_minor[entry["party"]] += sign * int(Decimal(entry["amount"]) * 100)
+    overdrawn_parties = {entry["party"] for entry in history.final_journal if entry["kind"] == "overdraft"}
     for driver, statement in history.final_statements.items():
         closing, expected_minor = statement["closing"], Fraction(caps_wh[driver] * PRICE_MINOR_PER_KWH, 1_000)
         paid_minor = sum(payment["amount_minor"] for payment in statement["payments"])
@@ -53,12 +54,14 @@ def check_member_money(history: History) -> Iterator[str]:
         left_minor = closing["credit_minor"] + closing["written_off_minor"] - closing["debt_minor"]
         if not expected_minor == paid_minor == cost_minor + left_minor + rounding_minor[f"#{driver}"]:
             yield f"{driver=} has {paid_minor=}, {cost_minor=} and {closing}, for expected_minor={expected_minor}"
-        if abs(rounding_minor[f"#{driver}"]) > 1:
-            yield f"{driver=} has adjustments of {rounding_minor[f'#{driver}']} minor units under a single price"
         # Each session is rounded to a whole minor unit, and so is the credit that was written off.
         max_error_minor = Fraction(len(costs_minor) + 1, 2)
         if abs(cost_minor - Fraction(used_wh[driver] * PRICE_MINOR_PER_KWH, 1_000)) > max_error_minor:
             yield f"{driver=} has {cost_minor=} for used_wh={used_wh[driver]}"
+        # Energy beyond the credit is rounded per session, also if forgiveness cancels it before an overdraft is posted.
+        may_have_overdrawn = statement["forgiven_debts"] or f"#{driver}" in overdrawn_parties
+        if abs(rounding_minor[f"#{driver}"]) > (max_error_minor if may_have_overdrawn else 1):
+            yield f"{driver=} has adjustments of {rounding_minor[f'#{driver}']} minor units under a single price"
 
 
 def check_payouts(history: History) -> Iterator[str]:
