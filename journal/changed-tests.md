@@ -301,3 +301,47 @@ The change was read by a model that had not written it, and run against ten inje
 **It was weaker than it had to be.** It counted open payments per driver, so any open payment of the listed driver excused any final sequence number. Six histories that the old check refused passed: a closed sale before or after an open one, a late close listed twice, an open or a closed payment of another driver, and another amount. A late payment that is listed twice passed both checks.
 
 The check now requires the listed payment's own driver and amount, and no duplicate, and that each final close still follows an open payment of its driver and amount once the listed payments are removed. All ten are refused. The export does not name a close's payment, so two overlapping sessions of one driver and amount can still be confused.
+
+## Fifth reading, of the changes after release 0.4.0
+
+All verdicts are by models that had not written the changes.
+
+### Late repayments in the checks of the books
+
+Under load, the allowance run failed in 3 of 6 runs of release 0.4.0. A deposit that a retirement overtakes repays its driver's advance, as documented, but the checks knew only the final ledger. They now add that repayment. The review used four recorded histories, one with a late repayment of 13,430 Wh, and no new run.
+
+- **Without a late repayment, the checks are together as strict.** The phones' check starts from `granted_wh`, which `check_top_ups_credit_once` compares with the purchases in every run.
+- With or without one, an error of 1 Wh in the granted or spent energy, or of one minor unit in the debt, is refused. So is a repayment that is missing, listed twice, final, or has another amount, driver or charger.
+- **With one, they are weaker.** The repayments come from the office's own index, so one that the office invents there and in the books passes, up to the driver's final advance at a retired charger. Surplus credit is bounded by the repayment, not computed, and no recorded history has any.
+- Two new bounds could have failed a correct run, by the source of the accounting, and are corrected. The debt of a driver with surplus credit can include an overdraft. Adjustments can exceed one minor unit if energy beyond the credit was rounded per session, so a driver with an overdraft or a forgiven debt has half a unit per session. They had no bound before.
+
+### Other tests
+
+| Tests | Verdict |
+| --- | --- |
+| `sale_in_the_minute_of_a_host_change_*` | **Weaker.** `position_divides_the_minute_of_a_host_change` passes `first_entry`, which the old test did not. Without it, a sale in the minute of the import that is final an hour later still goes to the former host, as `docs/office.md` says, and no expected failure records that |
+| Stations' `safe_defaults`, `store` | Still exact, but the default pause is 12 hours and was 2, so a false pause lasts six times as long |
+| `test_stale_copy_of_the_office_*` | Stricter: it asserts the hold and the release, then the same amounts |
+| `trips`, `office_answers`, `credit`, `recovery_codes`, `audit_log` | As strict or stricter. Four expected failures are plain tests. One in `credit` stays, and is now called a limit |
+| `new_logs`, `retirements` | As strict. The old cases delete the mirror's ledger, and new ones keep it. The loss of every copy stays an expected failure. The alarm lists omit `no_mirror`, which `test_monitoring.py` asserts |
+| `repeated_decisions_give_each_member_the_same_credit` | Was weaker, and is repaired: it requires an automatic match of every payment that was never moved |
+| `random_outages` | Its exemption was wider than the rule, and is narrowed. It passes 200,000 seeds |
+| Other tests of books, restores and stations | Each changed amount follows from a stated rule. A test that waited for a timeout asserts the hold, then the same result after a release |
+| Harness tests of the formats; `app/tests` | As strict, or their behaviour is gone with wire version 2 |
+| Other bank tests | Judged from the authors' descriptions, not line by line |
+
+The external load checker was adapted, and nobody else has read those changes. Of 15 runs, 13 had no violation. The other two showed a wallet bug that is fixed, a known issue with clocks, a late repayment and an error of the script.
+
+### Reproductions whose set-up a deliberate change broke
+
+| Script | Change | Project test |
+| --- | --- | --- |
+| `fee_column_fails_bank_balance.py`, `swiss_bank_exports_refused.py` | An unclassified column needs a confirmation | `test_suggested_mapping_reads_an_export_once_it_is_confirmed` |
+| `address_status_column_refuses_export.py` | The same | `test_status_of_an_address_does_not_refuse_an_export` |
+| `truncated_csv_credits_partial_amount.py` | The same | `test_refuses_a_download_that_ends_within_an_amount` |
+| `empty_connection_hides_no_updates_alarm.py` | The standing alarm `no_mirror` | `test_empty_connection_does_not_clear_the_alarm_no_updates`. The first replacement read no alarm |
+| `corrected_clock_postpones_retirements.py` | The same | `corrected_charger_clocks_postpone_no_waiting_time`. **Weaker:** it does not check that the successor sells |
+| `upgraded_cooperative_installs_under_founders.py` | No peers of 0.2.0 | `retirement_waits_for_an_unissued_log_under_the_founding_set` |
+| `automatic_plan_names_outdated_chargers.py` | The same | `charger_that_cannot_read_the_active_format_is_no_candidate` |
+| `activation_silences_old_phones.py` | The same | `test_activation_waits_for_old_chargers_and_not_for_old_phones` |
+| `written_off_grant_stops_delivery.py` | `resume` releases no payment of the restore day | `late_payment_cancels_the_write_off_of_its_grant` |
