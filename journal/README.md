@@ -75,6 +75,7 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [A long pending log caused a snapshot at every commit](pending-entries-and-snapshots.md)
 - [Encrypting the snapshot](snapshot-encryption.md)
 - [Doubt about a station ends the session, at the cooperative's cost](station-doubt.md)
+- [A station's message is reduced while it arrives](large-station-messages.md)
 
 ## The office
 

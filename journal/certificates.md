@@ -33,7 +33,7 @@
 
 `model/regions/certificates.rs` adds one certifying node to the [model of regions](model-checking.md). It either holds entries and votes, or holds only certificates. Signatures need no state, since an honest node may have signed any prefix of its final head. Byzantine signers also sign a head that the origin never did. Agreement, single credit and the replacement of credit now count certified heads too, and a certified transfer can be cited.
 
-No invariant failed, and each of the eleven defects violates one. The exhaustive cases have 11 to 10,179 states. Random runs combine two logs, three plans, two closures, a fork, a stop, a stricter owner and a lost data directory: 720 by default. `cargo test -p cowbridge-fba certificates` takes 22 s on a busy machine.
+No invariant failed, and each of the eleven defects violates one. The exhaustive cases have 11 to 10,179 states. Random runs combine two logs, three plans, two closures, a fork, a stop, a stricter owner and a lost data directory: 720 by default. The larger logs of `MODEL_CHECK_LARGE=1` pass too. `cargo test -p cowbridge-fba certificates` takes 22 s on a busy machine.
 
 **Wrong guess.** The splitting size seemed to be needed for agreement. Under an echo rule, two liars in 4 of 5 already exceed the fast path's tolerance. What the size adds there is that they cannot forge an honest log.
 

@@ -340,7 +340,7 @@ The external load checker was adapted, and nobody else has read those changes. O
 | `address_status_column_refuses_export.py` | The same | `test_status_of_an_address_does_not_refuse_an_export` |
 | `truncated_csv_credits_partial_amount.py` | The same | `test_refuses_a_download_that_ends_within_an_amount` |
 | `empty_connection_hides_no_updates_alarm.py` | The standing alarm `no_mirror` | `test_empty_connection_does_not_clear_the_alarm_no_updates`. The first replacement read no alarm |
-| `corrected_clock_postpones_retirements.py` | The same | `corrected_charger_clocks_postpone_no_waiting_time`. **Weaker:** it does not check that the successor sells |
+| `corrected_clock_postpones_retirements.py` | The same | `corrected_charger_clocks_postpone_no_waiting_time`, to which the sale at the successor was added after this reading |
 | `upgraded_cooperative_installs_under_founders.py` | No peers of 0.2.0 | `retirement_waits_for_an_unissued_log_under_the_founding_set` |
 | `automatic_plan_names_outdated_chargers.py` | The same | `charger_that_cannot_read_the_active_format_is_no_candidate` |
 | `activation_silences_old_phones.py` | The same | `test_activation_waits_for_old_chargers_and_not_for_old_phones` |
