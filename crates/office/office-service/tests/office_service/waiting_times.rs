@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 
 use cowbridge_office_service::RetirementCause;
 use cowbridge_office_service::accounts::{Block, CloseAccount};
+use cowbridge_office_service::charger_replacement::ReplaceCharger;
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::health::GetHealth;
 use cowbridge_office_service::money::ClosePeriod;
@@ -105,8 +106,9 @@ fn dead_former_validators_hold_up_no_waiting_time() {
 
 #[test]
 fn corrected_charger_clocks_postpone_no_waiting_time() {
-    let mut cooperative = Cooperative::new(1);
+    let mut cooperative = Cooperative::new(2);
     cooperative.buy_credit(0, ChargerId(0), "A", "100.00");
+    cooperative.buy_credit(1, ChargerId(5), "B", "20.00");
     run_days(&mut cooperative, 1, 1, 0..CHARGER_COUNT);
     cooperative.charge_car(0, 0, 1_000);
     cooperative.advance_time(3_650 * DAY_S);
@@ -116,9 +118,17 @@ fn corrected_charger_clocks_postpone_no_waiting_time() {
     cooperative.advance_time(-3_650 * DAY_S);
     cooperative.office_clock_error_s.store(0, Ordering::Relaxed);
     run_days(&mut cooperative, 3, 3, 0..CHARGER_COUNT);
-    cooperative.call(build_retirement());
-    assert_eq!(run_days(&mut cooperative, 28, 7, 0..CHARGER_COUNT), [""; 0]);
-    assert_eq!(run_days(&mut cooperative, 7, 7, 0..CHARGER_COUNT), ["C4", "C5"]);
+    let machine = format!("C{CHARGER_COUNT}");
+    let (charger, request) = ("C5".into(), cooperative.build_enrolment("C5-2", &machine).request);
+    let replacement =
+        cooperative.call(ReplaceCharger { charger, successor: None, request, grace_days: 30, is_only_office: true });
+    cooperative.install_issued_key(&replacement.issued.unwrap(), &machine);
+    cooperative.install_charger(CHARGER_COUNT);
+    assert_eq!(run_days(&mut cooperative, 28, 7, 0..CHARGER_COUNT + 1), [""; 0]);
+    assert_eq!(run_days(&mut cooperative, 7, 7, 0..CHARGER_COUNT + 1), ["C4", "C5"]);
+    run_days(&mut cooperative, 3, 1, 0..CHARGER_COUNT + 1);
+    // The member has credit only at the retired charger.
+    assert_eq!(cooperative.plug_in(1, CHARGER_COUNT, 5_000).map(|terms| terms.paid_wh), Some(5_000));
     cooperative.advance_time(30 * DAY_S);
     assert_eq!(cooperative.reconcile_books().caveats, [Caveat::StaleLedger { age_days: 30 }]);
 }
