@@ -335,3 +335,21 @@ record from one that has not arrived yet would need applied lengths in the guard
 seed 9204. The checker wrote this fix.
 
 On the final code, `b0a6060`, all three runs passed two rounds on each of seeds 9301 and 9302.
+
+## After the rules for bank files, restores and the books
+
+A model that had not written the code added five checks to a seeded load with faults: each payment is credited once, each host's transfers equal its sales, a refund equals the unspent credit, the credit's value equals an independent computation, and backups hold no known plaintext. Its self-test detects 20 of 20 tamperings.
+
+| Build | Runs | Contacts | Fault events | Result |
+| --- | --- | --- | --- | --- |
+| Before the last fixes | 15 | 65,590 | 1,551 | 13 clean. One found a wallet that showed a final transfer as stranded, which is fixed, and withheld payouts under a wrong office clock. In the last, the script itself had bought at a retired charger |
+| After them | 4 | 17,059 | 374 | 3 clean. In one, the office's clock was up to three days wrong, and five payouts of correct chargers were withheld as misdated. That is a [known issue](../docs/known-issues.md#books) |
+
+The checker was corrected five times after false alarms, and nobody else has read those corrections. The load has no power loss, stations, console, app or camt files, and never releases payments too early.
+
+`sim` on `medium-faults` 73 shows what these changes cost the main job. Three alternating runs on 32 idle cores of an AMD EPYC, all of which pass `check`:
+
+| | Time to finality, p50 / p99 | Download per contact | CPU time |
+| --- | --- | --- | --- |
+| Release 0.4.0 | 46.9 / 70.4 h | 97.4 kB | 1,752, 1,593 and 1,556 s |
+| With them | 46.9 / 70.3 h | 98.0 kB | 1,715, 1,640 and 1,612 s |
