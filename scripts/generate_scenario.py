@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """Generate a reference workload as a scenario (see docs/scenarios.md).
 
-The data is synthetic: 67 sessions per charger and 3 per driver each day. A workload's name and seed determine its
-files, given the numpy version in tests/requirements.txt.
+The data is synthetic: by default, 67 sessions per charger and 3 per driver each day. A workload's name and seed
+determine its files, given the numpy version in tests/requirements.txt.
 """
 
 import argparse
 import csv
+import functools
 import math
 import random
 from collections import Counter
@@ -51,6 +52,18 @@ ROAMING = {
     "newcomer_share": 0.15,
     "relocation_share": 0.2,
 }
+# The rates of public records: about two sessions per charger and day, and two per driver and week.
+RURAL = {
+    "days": 84,
+    "drain_days": 168,
+    "history_days": 56,
+    "drivers_per_charger": 7,
+    "daily_sessions": 0.3,
+    "commuter_share": 0.4,
+    "exploration_share": 0.3,
+    "mean_energy_wh": 18_000,
+    "popularity_sigma": 1.1,
+}
 WORKLOADS: dict[str, Mapping[str, object]] = {
     "small": {"chargers": 60},
     "small-faults": {"chargers": 150, "faults": True},
@@ -69,6 +82,10 @@ WORKLOADS: dict[str, Mapping[str, object]] = {
     "full-faults": {"faults": True},
     "full-low-traffic": ROAMING | {"low_traffic_share": 0.025, "drain_days": 14},
     "full-roaming": ROAMING | {"faults": True, "fraud_share": 0.005},
+    "triple": {"chargers": 5_400, "area_scale": 3, "days": 5, "drain_days": 10, "faults": True},
+    "tenfold": {"chargers": 18_000, "area_scale": 10, "days": 5, "drain_days": 12, "faults": True},
+    "rural": RURAL | {"chargers": 300},
+    "rural-tenfold": RURAL | {"chargers": 18_000, "area_scale": 10},
 }
 
 Visit = tuple[int, int, bool]  # time, charger, is_long_trip
@@ -86,9 +103,9 @@ class Region:
     valley_neighbors: list[list[int]]
 
 
-def build_region(charger_count: int, popularity_sigma: float, rng: np.random.Generator) -> Region:
-    valley_count = max(4, round(40 * math.sqrt(charger_count / 1_800)))
-    centers = rng.uniform((0, 0), (200, 110), (valley_count, 2))
+def build_region(charger_count: int, popularity_sigma: float, area_scale: float, rng: np.random.Generator) -> Region:
+    valley_count = max(4, round(40 * math.sqrt(area_scale * charger_count / 1_800)))
+    centers = rng.uniform((0, 0), (200, 110), (valley_count, 2)) * math.sqrt(area_scale)
     shares = rng.lognormal(0, 0.5, valley_count)
     sizes = 4 + rng.multinomial(charger_count - 4 * valley_count, shares / shares.sum())
     valley = np.repeat(np.arange(valley_count), sizes)
@@ -117,20 +134,21 @@ def build_roads(centers: np.ndarray) -> list[list[int]]:
 class DriverModel:
     """Draws one driver's plug-ins: Zipf-weighted familiar chargers, exploration and long trips."""
 
-    def __init__(self, region: Region, exploration_share: float, mean_energy_wh: int, rng: np.random.Generator) -> None:
+    def __init__(self, region: Region, arguments: argparse.Namespace, rng: np.random.Generator) -> None:
         self.region = region
-        self.exploration_share = exploration_share
+        self.exploration_share: float = arguments.exploration_share
+        self.long_trip_probability = LONG_TRIP_SHARE / arguments.daily_sessions
         self.rng = rng
         self.home_valley = int(region.valley[rng.integers(len(region.valley))])
         familiar = self.sample_chargers(self.home_valley, int(rng.integers(4, 11)))
-        if rng.random() < COMMUTER_SHARE:
+        if rng.random() < arguments.commuter_share:
             work_valley = int(rng.choice(region.valley_neighbors[self.home_valley]))
             familiar[1:1] = self.sample_chargers(work_valley, 2)
         self.familiar = np.array(familiar)
         weights = 1 / np.arange(1, len(familiar) + 1)
         self.preference = weights / weights.sum()
-        self.daily_rate = SESSIONS_PER_DRIVER_DAY * rng.gamma(6, 1 / 6)
-        self.mean_energy_wh = mean_energy_wh * rng.lognormal(-0.045, 0.3)
+        self.daily_rate = arguments.daily_sessions * rng.gamma(6, 1 / 6)
+        self.mean_energy_wh = arguments.mean_energy_wh * rng.lognormal(-0.045, 0.3)
 
     def sample_chargers(self, valley: int, count: int) -> list[int]:
         members = self.region.valley_members[valley]
@@ -146,7 +164,7 @@ class DriverModel:
         chargers = rng.choice(self.familiar, len(times), p=self.preference).tolist()
         visits: list[Visit] = []
         for time, charger, draw in zip(times, chargers, rng.random(len(times)).tolist(), strict=True):
-            is_long_trip = draw < LONG_TRIP_SHARE / SESSIONS_PER_DRIVER_DAY
+            is_long_trip = draw < self.long_trip_probability
             if is_long_trip:
                 charger = self.sample_chargers(int(rng.integers(len(self.region.valley_members))), 1)[0]
             elif draw < self.exploration_share:
@@ -206,6 +224,7 @@ def draw_faults(
     return faults
 
 
+@functools.cache
 def format_charger_id(index: int) -> str:
     return f"C{index:04d}"
 
@@ -222,7 +241,7 @@ def thin_visits(tables: dict[str, list[Row]], arguments: argparse.Namespace) -> 
     lowest_rate, highest_rate = (WEEKLY_VISITS_PER_DAY,) * 2 if arguments.weekly else LOW_TRAFFIC_VISITS_PER_DAY
     rates = np.geomspace(lowest_rate, highest_rate, round(arguments.chargers * arguments.low_traffic_share))
     charger_rates = zip(charger_ids, rates[::-1], strict=False)
-    kept_shares = {name: rate * HISTORY_DAYS / max(1, visit_counts[name]) for name, rate in charger_rates}
+    kept_shares = {name: rate * arguments.history_days / max(1, visit_counts[name]) for name, rate in charger_rates}
     for name in ("history", "contacts"):
         tables[name] = [
             row for row in tables[name] if row[0] >= arguments.days * DAY_S or rng.random() < kept_shares.get(row[2], 1)
@@ -274,18 +293,18 @@ def write_table(path: Path, header: str, rows: Iterable[Row]) -> None:
 
 def write_scenario(arguments: argparse.Namespace) -> None:
     rng = np.random.default_rng(arguments.seed)
-    region = build_region(arguments.chargers, arguments.popularity_sigma, rng)
-    driver_count = round(arguments.chargers * DRIVERS_PER_CHARGER)
+    region = build_region(arguments.chargers, arguments.popularity_sigma, arguments.area_scale, rng)
+    driver_count = round(arguments.chargers * arguments.drivers_per_charger)
     active_s = arguments.days * DAY_S
     valley_x_km = np.array([region.position_km[members, 0].mean() for members in region.valley_members])
     is_cut_off = (valley_x_km < np.quantile(valley_x_km, CUT_OFF_SHARE))[region.valley]
     tables: dict[str, list[Row]] = {name: [] for name in ("history", "contacts", "topups", "plans")}
     role_rng = random.Random(f"roles {arguments.seed}")
     topup_wh, threshold_wh = arguments.topup_wh, arguments.topup_threshold_wh
-    day_range = (-HISTORY_DAYS, HISTORY_DAYS + arguments.days + arguments.drain_days)
+    day_range = (-arguments.history_days, arguments.history_days + arguments.days + arguments.drain_days)
     faults: list[Row] = []
     for driver in range(driver_count):
-        model = DriverModel(region, arguments.exploration_share, arguments.mean_energy_wh, rng)
+        model = DriverModel(region, arguments, rng)
         driver_id = format_driver_id(driver)
         balance_wh = int(rng.integers(threshold_wh, topup_wh + threshold_wh)) // 1_000 * 1_000
         visits = model.draw_visits(*day_range)
@@ -300,7 +319,7 @@ def write_scenario(arguments: argparse.Namespace) -> None:
             enrolment_time = change_time
             visits = splice_visits([], visits, change_time)
         elif role_rng.random() < arguments.relocation_share:
-            new_model = DriverModel(region, arguments.exploration_share, arguments.mean_energy_wh, rng)
+            new_model = DriverModel(region, arguments, rng)
             visits = splice_visits(visits, new_model.draw_visits(*day_range), change_time)
         tables["topups"].append((enrolment_time, driver_id, balance_wh))
         visits = apply_closure(visits, is_cut_off, 2 * DAY_S, (2 + arguments.closure_days) * DAY_S)
@@ -373,6 +392,11 @@ def main() -> None:
     add("workload", choices=WORKLOADS, help="sets the defaults of the options")
     add("output_directory", type=Path, help="new or empty")
     add("--chargers", type=create_range_parser(int, MIN_CHARGER_COUNT), default=1_800)
+    add("--area-scale", type=create_range_parser(float, 0.01), default=1, help="as a multiple of 200 by 110 km")
+    add("--drivers-per-charger", type=create_range_parser(float, 1), default=DRIVERS_PER_CHARGER)
+    add("--daily-sessions", type=create_range_parser(float, 0.01), default=SESSIONS_PER_DRIVER_DAY, help="per driver")
+    add("--commuter-share", type=share, default=COMMUTER_SHARE, help="drivers with chargers in an adjacent valley")
+    add("--history-days", type=positive, default=HISTORY_DAYS, help="days in history.csv")
     add("--days", type=positive, default=10, help="days with sales")
     add("--drain-days", type=non_negative, default=14, help="following days with sync-only contacts")
     add("--closure-days", type=non_negative, default=0, help="days for which a fifth of the valleys is cut off")

@@ -14,6 +14,7 @@ EXPECTED_DIGESTS = {
     "closure": "f8b61b8d04dae536",
     "full-roaming": "9d3dd4981f99d0d0",
     "medium": "100bdd4a99f3cde4",
+    "rural": "c0b8c5ded917d861",
     "uneven": "b5e4ddbbff0bcb09",
     "valley-liars": "56852f7def033e3b",
 }
