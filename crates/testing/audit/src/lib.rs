@@ -8,12 +8,14 @@
 mod check;
 mod error;
 pub mod figures;
+mod head_probes;
 mod record;
 mod report;
 mod run;
 
 pub use check::{Findings, Status, Verdict, Verdicts, check_record};
 pub use error::AuditError;
+pub use head_probes::HeadProbes;
 pub use record::{
     Allowance, Balance, Conviction, Difference, Finality, Grant, GrantKind, Hash, LateLength, LedgerRow, LogEnd,
     Metrics, Outcome, PAYMENT_OPERATION, PlugIn, Progress, Receipt, Replica, RunKind, RunOrigin, RunRecord, Update,

@@ -45,6 +45,8 @@ pub struct SampledSession<'a> {
     pub final_times: Vec<Option<i64>>,
     /// The same for final and applied.
     pub applied_times: Vec<Option<i64>>,
+    /// The same for the first certified head that covers the entry.
+    pub certified_times: Vec<Option<i64>>,
 }
 
 impl<'a> Run<'a> {
@@ -104,13 +106,21 @@ impl<'a> Run<'a> {
             }
             times_by_entry
         });
+        let mut heads_by_log = vec![Vec::new(); self.logs.len()];
+        self.record.certified.iter().for_each(|row| heads_by_log[row.charger].push(row));
         let describe_session = |contact_index| {
             let plug_in: &PlugIn = self.record.plug_ins.get(contact_index)?;
             let receipt = plug_in.get_receipt()?;
             let key = (plug_in.charger, receipt.sequence, receipt.entry_hash);
             let [final_times, applied_times] =
                 times.each_ref().map(|times| times.get(&key).cloned().unwrap_or_else(unobserved));
-            Some(SampledSession { contact_index, plug_in, receipt, final_times, applied_times })
+            let mut certified_times = final_times.clone();
+            for head in heads_by_log[plug_in.charger].iter().filter(|head| head.sequence >= receipt.sequence) {
+                if let Ok(index) = self.survivors.binary_search(&head.observer) {
+                    certified_times[index] = Some(certified_times[index].map_or(head.time, |time| time.min(head.time)));
+                }
+            }
+            Some(SampledSession { contact_index, plug_in, receipt, final_times, applied_times, certified_times })
         };
         self.scenario.select_sampled_contacts().into_iter().filter_map(describe_session).collect()
     }
@@ -150,16 +160,21 @@ impl<'a> Run<'a> {
         self.record.finality.iter().filter(|row| !self.is_tampered[row.observer])
     }
 
+    /// Returns the certified heads of observers that are never tampered with.
+    pub fn iterate_certified_heads(&self) -> impl Iterator<Item = &'a Finality> {
+        self.record.certified.iter().filter(|row| !self.is_tampered[row.observer])
+    }
+
     /// Returns what observers that are never tampered with held as final in tampered logs.
     pub fn iterate_tampered_finality(&self) -> impl Iterator<Item = &'a Finality> {
         self.record.tampered_finality.iter().filter(|row| !self.is_tampered[row.observer])
     }
 
-    /// Returns the rows of honest observers whose entries must be in the ledger: the sampled ones, and those of tampered
-    /// logs up to the middle of the drain.
+    /// Returns the rows of honest observers whose entries must be in the ledger: the sampled ones, the certified heads,
+    /// and those of tampered logs up to the middle of the drain.
     pub fn iterate_due_finality(&self) -> impl Iterator<Item = &'a Finality> {
         let tampered_rows = self.iterate_tampered_finality().filter(|row| row.time <= self.drain_midpoint_time);
-        self.iterate_honest_finality().chain(tampered_rows)
+        self.iterate_honest_finality().chain(self.iterate_certified_heads()).chain(tampered_rows)
     }
 
     /// Returns the log ends at surviving honest observers.

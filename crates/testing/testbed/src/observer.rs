@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cowbridge_audit::{self as audit, Metrics};
 use cowbridge_ledger::LogState;
 use cowbridge_node::{AppliedEntry, Node, Replica};
-use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DriverId, Hash};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DriverId, Hash};
 use cowbridge_scenario::{DAY_S, Scenario};
 use cowbridge_sync::{RecordSet, pack_records};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,14 @@ use crate::update_observer::UpdateObserver;
 
 /// Per charger. Before the drain has ended, nearly every log differs.
 const MAX_DIFFERENCE_COUNT: usize = 32;
+
+fn get_certified_length(replica: &Replica, log: ChargerId) -> u32 {
+    replica.get_final_length(log)
+}
+
+fn get_certified_claim(replica: &Replica, log: ChargerId) -> Option<Claim> {
+    replica.get_final_claim(log)
+}
 
 /// The entry of a sampled receipt.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -28,6 +36,7 @@ pub struct ObservationScope {
     tampered_logs: BTreeSet<ChargerId>,
     destroyed_logs: BTreeSet<ChargerId>,
     drain_midpoint_time: i64,
+    head_probes: audit::HeadProbes,
 }
 
 impl ObservationScope {
@@ -37,6 +46,7 @@ impl ObservationScope {
             tampered_logs: chargers.clone().filter(|&charger| scenario.is_tampered(charger)).collect(),
             destroyed_logs: chargers.filter(|&charger| scenario.is_destroyed(charger)).collect(),
             drain_midpoint_time: scenario.get_drain_midpoint_time(),
+            head_probes: audit::HeadProbes::select(scenario),
         }
     }
 }
@@ -46,6 +56,7 @@ impl ObservationScope {
 pub struct Observation {
     finality: Vec<audit::Finality>,
     applied: Vec<audit::Finality>,
+    certified: Vec<audit::Finality>,
     progress: Vec<audit::Progress>,
     updates: Vec<audit::Update>,
     convictions: Vec<audit::Conviction>,
@@ -64,6 +75,7 @@ impl Observation {
     pub fn add_to_record(self, record: &mut audit::RunRecord) {
         record.finality.extend(self.finality);
         record.applied.extend(self.applied);
+        record.certified.extend(self.certified);
         record.progress.extend(self.progress);
         record.updates.extend(self.updates);
         record.convictions.extend(self.convictions);
@@ -77,6 +89,8 @@ pub struct Observer {
     reported_samples: BTreeMap<Sample, Hash>,
     /// The reported samples that are not applied yet.
     unapplied_samples: Vec<audit::Finality>,
+    /// By log: the length of the last reported certified head.
+    reported_heads: BTreeMap<ChargerId, u32>,
     reported_day: Option<i64>,
     update_observer: UpdateObserver,
     reported_convictions: BTreeSet<ChargerId>,
@@ -102,7 +116,26 @@ impl Observer {
             let entry_hash = replica.get_hash(charger, sequence + 1)?;
             Some(audit::Finality { time, observer, charger, sequence: sequence.into(), entry_hash })
         };
+        // Reports the certified head of a log if it is the first to cover `sequence`, or with `None`, if it is new.
+        let mut report_head = |charger, sequence: Option<u32>| {
+            let reported_length = self.reported_heads.entry(charger).or_default();
+            let sequence = sequence.unwrap_or(*reported_length);
+            if *reported_length <= sequence
+                && sequence < get_certified_length(replica, charger)
+                && let Some(Claim { length, hash: entry_hash }) = get_certified_claim(replica, charger)
+            {
+                *reported_length = length;
+                let sequence = (length - 1).into();
+                observation.certified.push(audit::Finality { time, observer, charger, sequence, entry_hash });
+            }
+        };
+        if scope.head_probes.observers.contains(&observer) {
+            scope.head_probes.logs.iter().for_each(|&log| report_head(log, None));
+        }
         for sample @ Sample { charger, sequence } in samples {
+            if sequence >= replica.get_final_length(charger) {
+                report_head(charger, Some(sequence));
+            }
             if sequence < replica.get_final_length(charger)
                 && !self.reported_samples.contains_key(&sample)
                 && let Some(row) = describe_entry(charger, sequence)
@@ -153,7 +186,7 @@ pub(crate) fn sort_observations(record: &mut audit::RunRecord, scenario: &Scenar
     let is_in_scenario = |charger: ChargerId| charger.to_index() < scenario.chargers.len();
     record.updates.retain(|row| row.peer.is_none_or(is_in_scenario));
     record.differences.retain(|row| is_in_scenario(row.charger));
-    for rows in [&mut record.finality, &mut record.applied, &mut record.tampered_finality] {
+    for rows in [&mut record.finality, &mut record.applied, &mut record.certified, &mut record.tampered_finality] {
         rows.sort_by_key(|row| (row.time, row.observer, row.charger, row.sequence));
     }
     record.progress.sort_by_key(|row| (row.time, row.observer));
@@ -209,11 +242,25 @@ impl ReplicaReport {
             final_length: replica.get_applied_length(charger).into(),
             final_hash: replica.get_applied_claim(charger).filter(|claim| claim.length > 0).map(|claim| claim.hash),
             held_length: replica.get_held_length(charger).into(),
+            applied_length: replica.get_applied_length(charger).into(),
+            certified_length: get_certified_length(replica, charger).into(),
             unapplied_count: (replica.get_final_length(charger) - replica.get_applied_length(charger)).into(),
         };
         let (ledger_digest, honest_digest) = (hasher.finalize().into(), Some(honest_hasher.finalize().into()));
+        let honest_logs = replica.list_log_ids().filter(|log| !scope.tampered_logs.contains(log));
+        let mut certified_hasher = blake3::Hasher::new();
+        for head in honest_logs.filter_map(|log| get_certified_claim(replica, log)) {
+            certified_hasher.update(&head.hash);
+        }
+        let certified_digest = Some(certified_hasher.finalize().into());
         Self {
-            replica: audit::Replica { charger: observer, final_entry_count, ledger_digest, honest_digest },
+            replica: audit::Replica {
+                charger: observer,
+                final_entry_count,
+                ledger_digest,
+                honest_digest,
+                certified_digest,
+            },
             compact_ends: list_log_ends(replica),
             log_ends: scope.tampered_logs.union(&scope.destroyed_logs).map(describe_log).collect(),
             late_rows,
@@ -233,6 +280,8 @@ impl ReplicaReport {
                 final_hash: None,
                 held_length,
                 unapplied_count: 0,
+                applied_length: final_length,
+                certified_length: final_length,
             });
         }
     }

@@ -26,7 +26,8 @@ pub fn check_conflicts(run: &Run, findings: &mut Findings) {
         let (time, sequence) = (run.scenario.get_end_time(), end.final_length.checked_sub(1)?);
         Some(Finality { time, observer: end.observer, charger: end.charger, sequence, entry_hash: end.final_hash? })
     });
-    for row in run.iterate_honest_finality().chain(run.iterate_tampered_finality()).copied().chain(last_entries) {
+    let rows = run.iterate_honest_finality().chain(run.iterate_certified_heads());
+    for row in rows.chain(run.iterate_tampered_finality()).copied().chain(last_entries) {
         let (observer, hash) = *first_observations.entry((row.charger, row.sequence)).or_insert_with(|| {
             run.find_final_hash(row.charger, row.sequence)
                 .map_or((row.observer, row.entry_hash), |hash| (ChargerId(0), hash))

@@ -108,7 +108,7 @@ fn check_log_ends(run: &Run, findings: &mut Findings) {
 fn check_late_ledger(run: &Run, findings: &mut Findings) {
     let mut applied_lengths = vec![0; run.logs.len()];
     for end in run.iterate_surviving_log_ends().filter(|end| run.is_tampered[end.charger]) {
-        applied_lengths[end.charger] = end.final_length.max(applied_lengths[end.charger]);
+        applied_lengths[end.charger] = end.applied_length.max(applied_lengths[end.charger]);
     }
     for (charger, sequence) in
         ChargerId::enumerate(&applied_lengths).filter_map(|(log, end)| Some((log, end.checked_sub(1)?)))

@@ -3,20 +3,42 @@
 //!
 //! An honest log stops growing with the sales, so it must end equal everywhere. A tampered charger can release an entry
 //! at the last contact, so only those of its entries that were final somewhere by the middle of the drain are due.
+//!
+//! A charger whose windows add up to less than twice the ledger may lack entries. It must have the certified heads.
 
 use std::collections::{BTreeMap, HashMap};
 
 use cowbridge_ids::ChargerId;
 
 use super::Findings;
-use crate::record::{Difference, Finality, LogEnd};
+use crate::record::{Difference, Finality, LogEnd, Replica};
 use crate::run::Run;
 
+/// The counters of `metrics.json` that add up to the ledger's size.
+const LEDGER_COUNTERS: [&str; 2] = ["ledger_bytes.operations", "ledger_bytes.records"];
+const MIN_WINDOWS_PER_LEDGER: u64 = 2;
+
 pub fn check_convergence(run: &Run, findings: &mut Findings) {
-    check_replicas(run, findings);
-    check_sampled_entries(run, findings);
-    check_tampered_logs(run, findings);
+    let may_lack_entries = &mark_short_windows(run);
+    check_replicas(run, may_lack_entries, findings);
+    check_sampled_entries(run, may_lack_entries, findings);
+    check_tampered_logs(run, may_lack_entries, findings);
     check_ledger(run, findings);
+}
+
+/// Returns, per charger, whether its windows are too few for the ledger and the record has its certified heads. The first
+/// charger supplies the ledger, so it must have every entry.
+fn mark_short_windows(run: &Run) -> Vec<bool> {
+    let read_counter = |name: &str| run.record.metrics.as_ref()?.counters.get(name).copied();
+    let ledger_bytes = LEDGER_COUNTERS.into_iter().filter_map(read_counter).fold(0, u64::saturating_add);
+    let mut window_bytes = vec![0_u64; run.logs.len()];
+    run.scenario.contacts.iter().for_each(|contact| window_bytes[contact.charger] += u64::from(contact.window_bytes));
+    let mut is_short = vec![false; run.logs.len()];
+    for replica in run.record.replicas.iter().filter(|replica| replica.charger != ChargerId(0)) {
+        is_short[replica.charger] =
+            replica.certified_digest.is_some() && window_bytes[replica.charger] / MIN_WINDOWS_PER_LEDGER < ledger_bytes;
+    }
+    is_short
 }
 
 /// The first charger must have what was final at any honest charger, and the same debits as the office.
@@ -35,7 +57,7 @@ fn check_ledger(run: &Run, findings: &mut Findings) {
 }
 
 /// A replica may differ from the ledger only as far as its rows of `log_ends.csv` explain.
-fn check_replicas(run: &Run, findings: &mut Findings) {
+fn check_replicas(run: &Run, may_lack_entries: &[bool], findings: &mut Findings) {
     let replicas = || run.record.replicas.iter().filter(|replica| run.is_survivor[replica.charger]);
     let Some(reference) = replicas().min_by_key(|replica| replica.charger) else { return };
     let mut differing_lengths = vec![BTreeMap::new(); run.logs.len()];
@@ -45,6 +67,17 @@ fn check_replicas(run: &Run, findings: &mut Findings) {
     let entry_count = run.count_final_entries();
     let mut replicas_by_lengths = HashMap::new();
     for replica in replicas() {
+        check_certified_heads(run, replica, reference, findings);
+        if may_lack_entries[replica.charger] {
+            findings.notes.extend((replica.honest_digest != reference.honest_digest).then(|| {
+                format!(
+                    "charger_id={} has {} of {entry_count} entries; its windows add up to less than twice the ledger",
+                    run.get_charger_id(replica.charger),
+                    replica.final_entry_count
+                )
+            }));
+            continue;
+        }
         let (id, lengths) = (run.get_charger_id(replica.charger), &differing_lengths[replica.charger]);
         let expected_count = lengths.iter().fold(entry_count, |count, (&charger, &length)| {
             count.saturating_add(length).saturating_sub(run.get_final_length(charger))
@@ -73,21 +106,34 @@ fn check_replicas(run: &Run, findings: &mut Findings) {
     }
 }
 
-fn check_sampled_entries(run: &Run, findings: &mut Findings) {
+fn check_certified_heads(run: &Run, replica: &Replica, reference: &Replica, findings: &mut Findings) {
+    if replica.certified_digest.is_some() {
+        findings.require(replica.certified_digest == reference.honest_digest, || {
+            let (id, reference_id) = (run.get_charger_id(replica.charger), run.get_charger_id(reference.charger));
+            format!("the certified_digest of charger_id={id} is not the honest_digest of charger_id={reference_id}")
+        });
+    }
+}
+
+fn check_sampled_entries(run: &Run, may_lack_entries: &[bool], findings: &mut Findings) {
     for session in &run.sampled_sessions {
         let (charger, sequence) = (session.plug_in.charger, session.receipt.sequence);
         if run.find_final_hash(charger, sequence) == Some(session.receipt.entry_hash) {
-            for (&observer, time) in run.survivors.iter().zip(&session.final_times) {
-                findings.require(time.is_some(), || {
+            for (index, &observer) in run.survivors.iter().enumerate() {
+                let (times, file_name) = match may_lack_entries[observer] {
+                    true => (&session.certified_times, "certified.csv"),
+                    false => (&session.final_times, "finality.csv"),
+                };
+                findings.require(times[index].is_some(), || {
                     let entry = run.describe_entry(charger, sequence);
-                    format!("finality.csv has no row of observer_id={} for {entry}", run.get_charger_id(observer))
+                    format!("{file_name} has no row of observer_id={} for {entry}", run.get_charger_id(observer))
                 });
             }
         }
     }
 }
 
-fn check_tampered_logs(run: &Run, findings: &mut Findings) {
+fn check_tampered_logs(run: &Run, may_lack_entries: &[bool], findings: &mut Findings) {
     let mut last_due_entries: HashMap<ChargerId, &Finality> = HashMap::new();
     for row in run.iterate_tampered_finality().filter(|row| row.time <= run.drain_midpoint_time) {
         let last = last_due_entries.entry(row.charger).or_insert(row);
@@ -95,7 +141,8 @@ fn check_tampered_logs(run: &Run, findings: &mut Findings) {
     }
     for end in run.iterate_surviving_log_ends() {
         let Some(due) = last_due_entries.get(&end.charger) else { continue };
-        findings.require(due.sequence < end.final_length, || {
+        let length = if may_lack_entries[end.observer] { end.certified_length } else { end.final_length };
+        findings.require(due.sequence < length, || {
             format!(
                 "{} was final at observer_id={} by time={}, but observer_id={} ends with final_length={} and \
                  held_length={}",

@@ -111,7 +111,7 @@ fn iterate_delay_hours<'a>(session: &'a SampledSession) -> impl Iterator<Item = 
     session.final_times.iter().map(|&time| compute_delay_hours(session, time))
 }
 
-fn compute_delay_hours(session: &SampledSession, time: Option<i64>) -> f64 {
+pub(super) fn compute_delay_hours(session: &SampledSession, time: Option<i64>) -> f64 {
     time.map_or(f64::INFINITY, |time| convert_to_hours(time - session.plug_in.time))
 }
 

@@ -2,6 +2,7 @@
 
 mod allowances;
 mod backlog;
+mod certification;
 mod cost;
 mod distribution;
 mod faults;
@@ -14,6 +15,7 @@ mod urgent_updates;
 
 pub use allowances::AllowanceUse;
 pub use backlog::Backlog;
+pub use certification::TimeToCertification;
 pub use cost::{Cost, Counter, DailyBytes};
 pub use distribution::Distribution;
 pub use faults::FaultActivity;
@@ -25,6 +27,7 @@ pub use urgent_updates::{Timeliness, UrgentUpdates};
 
 pub(crate) use allowances::measure_allowances;
 pub(crate) use backlog::measure_backlog;
+pub(crate) use certification::measure_certification;
 pub(crate) use cost::{measure_cost, measure_receipt_latency};
 pub(crate) use faults::list_fault_activity;
 pub(crate) use finality::measure_finality;

@@ -6,10 +6,9 @@ use cowbridge_ids::ChargerId;
 use cowbridge_slices::{QuorumPlan, Stage, compute_limit};
 use serde::Serialize;
 
+use crate::head_probes::MAX_LOW_TRAFFIC_VISITS_PER_DAY;
 use crate::record::UpdateKind;
 use crate::run::Run;
-
-const MAX_VISITS_PER_DAY: f64 = 2.0;
 
 /// Per charger ID, then per kind of update.
 pub type UrgentUpdates = BTreeMap<String, BTreeMap<&'static str, Timeliness>>;
@@ -64,7 +63,7 @@ pub fn measure_urgent_updates(run: &Run, plan: &QuorumPlan) -> UrgentUpdates {
 
 fn list_deliveries(run: &Run) -> Vec<Delivery> {
     let mut recipients = run.survivors.clone();
-    recipients.retain(|&charger| run.compute_visits_per_day(charger) <= MAX_VISITS_PER_DAY);
+    recipients.retain(|&charger| run.compute_visits_per_day(charger) <= MAX_LOW_TRAFFIC_VISITS_PER_DAY);
     let mut times = BTreeMap::<_, BTreeMap<ChargerId, i64>>::new();
     for row in &run.record.updates {
         let time = times.entry((row.kind, row.peer, row.number)).or_default().entry(row.observer).or_insert(row.time);

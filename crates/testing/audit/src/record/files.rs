@@ -17,6 +17,7 @@ const VOTING_RULES_FILE: &str = "voting_rules.json";
 /// Release 0.2.0 wrote this instead, for a run with fast quorums.
 const FAST_MARGIN_FILE: &str = "fast_margin.json";
 const APPLIED_FILE: &str = "applied.csv";
+const CERTIFIED_FILE: &str = "certified.csv";
 const LATE_LEDGER_FILE: &str = "late_ledger.csv";
 const OFFICE_LEDGER_FILE: &str = "office_ledger.csv";
 const TAMPERED_FINALITY_FILE: &str = "tampered_finality.csv";
@@ -45,6 +46,7 @@ impl RunRecord {
             None => remove_file(&directory.join(OFFICE_LEDGER_FILE))?,
         }
         write_optional_file(&directory.join(APPLIED_FILE), scenario, &self.applied)?;
+        write_optional_file(&directory.join(CERTIFIED_FILE), scenario, &self.certified)?;
         write_optional_rows(directory, scenario, &self.progress)?;
         write_optional_rows(directory, scenario, &self.updates)?;
         write_optional_rows(directory, scenario, &self.allowances)?;
@@ -72,6 +74,7 @@ impl RunRecord {
             log_ends: load_optional_rows(directory, resolver)?.unwrap_or_default(),
             finality: load_rows(directory, resolver)?,
             applied: load_optional_file(&directory.join(APPLIED_FILE), resolver)?.unwrap_or_default(),
+            certified: load_optional_file(&directory.join(CERTIFIED_FILE), resolver)?.unwrap_or_default(),
             progress: load_optional_rows(directory, resolver)?.unwrap_or_default(),
             updates: load_optional_rows(directory, resolver)?.unwrap_or_default(),
             tampered_finality: load_optional_file(&directory.join(TAMPERED_FINALITY_FILE), resolver)?

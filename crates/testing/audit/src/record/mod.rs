@@ -44,6 +44,9 @@ pub struct RunRecord {
     pub finality: Vec<Finality>,
     /// When it had also applied that entry to the accounts.
     pub applied: Vec<Finality>,
+    /// The last entry of a certified prefix, whose earlier entries the observer may lack. A prefix is listed when it first
+    /// covers a sampled entry that is not final there, and whenever it grows for a pair of [`HeadProbes`](crate::HeadProbes).
+    pub certified: Vec<Finality>,
     /// Each honest charger after its first contact of each day.
     pub progress: Vec<Progress>,
     pub updates: Vec<Update>,
@@ -134,6 +137,8 @@ pub struct Replica {
     pub ledger_digest: Hash,
     /// Covers only the logs of chargers that are never tampered with.
     pub honest_digest: Option<Hash>,
+    /// Like `honest_digest`, of the certified heads. The two are equal unless the charger lacks entries.
+    pub certified_digest: Option<Hash>,
 }
 
 /// The log of `charger` at `observer`, at the end of the run.
@@ -147,6 +152,9 @@ pub struct LogEnd {
     pub held_length: u64,
     /// The final entries after `final_length`, which wait for something that the log cites.
     pub unapplied_count: u64,
+    /// Zero in a valley that the observer does not apply, and otherwise `final_length`.
+    pub applied_length: u64,
+    pub certified_length: u64,
 }
 
 /// The final prefix of the log of `charger` at `observer` is not the one in the ledger.

@@ -194,11 +194,16 @@ impl RecordRow for LedgerRow {
 impl RecordRow for Replica {
     const FILE_NAME: &str = "replicas.csv";
     const COLUMNS: &[&str] = &["charger_id", "final_entry_count", "ledger_digest"];
-    const OPTIONAL_COLUMNS: &[&str] = &["honest_digest"];
+    const OPTIONAL_COLUMNS: &[&str] = &["honest_digest", "certified_digest"];
 
     fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
-        let (digest, honest_digest) = (hex::encode(self.ledger_digest), OrEmpty(self.honest_digest.map(hex::encode)));
-        writer.write_row(&[&scenario.get_charger_id(self.charger), &self.final_entry_count, &digest, &honest_digest])
+        writer.write_row(&[
+            &scenario.get_charger_id(self.charger),
+            &self.final_entry_count,
+            &hex::encode(self.ledger_digest),
+            &OrEmpty(self.honest_digest.map(hex::encode)),
+            &OrEmpty(self.certified_digest.map(hex::encode)),
+        ])
     }
 
     fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
@@ -207,6 +212,7 @@ impl RecordRow for Replica {
             final_entry_count: row.get_cell("final_entry_count").parse_integer()?,
             ledger_digest: parse_hash(row.get_cell("ledger_digest"))?,
             honest_digest: row.get_cell("honest_digest").parse_optional(parse_hash)?,
+            certified_digest: row.get_cell("certified_digest").parse_optional(parse_hash)?,
         })
     }
 }
@@ -319,23 +325,35 @@ impl RecordRow for Update {
 impl RecordRow for LogEnd {
     const FILE_NAME: &str = "log_ends.csv";
     const COLUMNS: &[&str] = &["observer_id", "charger_id", "final_length", "final_hash", "held_length"];
-    const OPTIONAL_COLUMNS: &[&str] = &["unapplied_count"];
+    const OPTIONAL_COLUMNS: &[&str] = &["unapplied_count", "applied_length", "certified_length"];
 
     fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
         let (observer, charger) = (scenario.get_charger_id(self.observer), scenario.get_charger_id(self.charger));
         let hash = OrEmpty(self.final_hash.map(hex::encode));
-        writer.write_row(&[&observer, &charger, &self.final_length, &hash, &self.held_length, &self.unapplied_count])
+        writer.write_row(&[
+            &observer,
+            &charger,
+            &self.final_length,
+            &hash,
+            &self.held_length,
+            &self.unapplied_count,
+            &self.applied_length,
+            &self.certified_length,
+        ])
     }
 
     fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
         let final_length = row.get_cell("final_length").parse_integer()?;
+        let parse_length = |column| row.get_cell(column).parse_optional(Cell::parse_integer);
         Ok(Self {
             observer: resolver.parse_charger(row.get_cell("observer_id"))?,
             charger: resolver.parse_charger(row.get_cell("charger_id"))?,
             final_length,
             final_hash: row.get_cell("final_hash").parse_optional(parse_hash)?,
             held_length: row.get_cell("held_length").parse_integer()?,
-            unapplied_count: row.get_cell("unapplied_count").parse_optional(|cell| cell.parse_integer())?.unwrap_or(0),
+            unapplied_count: parse_length("unapplied_count")?.unwrap_or(0),
+            applied_length: parse_length("applied_length")?.unwrap_or(final_length),
+            certified_length: parse_length("certified_length")?.unwrap_or(final_length),
         })
     }
 }

@@ -16,8 +16,8 @@ use serde::Serialize;
 use crate::check::{Verdicts, check_run};
 use crate::error::{AuditError, write_file, write_json};
 use crate::figures::{
-    self, AllowanceUse, Backlog, Cost, Distribution, FaultActivity, ServedShare, TimeToFinality, TimeToProof,
-    Timeliness, Tolerance, UrgentUpdates,
+    self, AllowanceUse, Backlog, Cost, Distribution, FaultActivity, ServedShare, TimeToCertification, TimeToFinality,
+    TimeToProof, Timeliness, Tolerance, UrgentUpdates,
 };
 use crate::record::{RunOrigin, RunRecord};
 use crate::run::Run;
@@ -39,6 +39,7 @@ pub struct Report {
     /// Conditions that make the run weaker evidence than its verdicts suggest, or that can explain a failure.
     pub warnings: Vec<String>,
     pub time_to_finality: TimeToFinality,
+    pub time_to_certification: Option<TimeToCertification>,
     pub backlog: Backlog,
     pub urgent_updates: UrgentUpdates,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -85,6 +86,7 @@ impl Report {
             final_entry_count: run.count_final_entries(),
             verdicts,
             warnings,
+            time_to_certification: figures::measure_certification(run, &time_to_finality),
             time_to_finality,
             backlog: figures::measure_backlog(run),
             urgent_updates: figures::measure_urgent_updates(run, plan),
@@ -202,6 +204,15 @@ impl Report {
                 format!("{} of the windows", format_share(cost.window_utilization)),
             ),
         ];
+        if let Some(certification) = &self.time_to_certification {
+            let ratios = format_ratios(certification.p50_ratio_to_limit, certification.p99_ratio_to_limit);
+            let mut detail = format!("ratio {ratios}");
+            if certification.head_age_hours.count > 0 {
+                detail +=
+                    &format!("; age of the heads at quiet chargers {}", format_hours(&certification.head_age_hours));
+            }
+            headlines.insert(1, ("Certification, p50 / p99", format_hours(&certification.measured_hours), detail));
+        }
         headlines.extend(self.describe_release_spread());
         headlines
     }

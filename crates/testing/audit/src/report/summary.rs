@@ -8,8 +8,9 @@ use crate::check::Status;
 use crate::record::RunKind;
 
 #[rustfmt::skip]
-const GLOSSARY: [(&str, &str); 8] = [
+const GLOSSARY: [(&str, &str); 9] = [
     ("Final", "Enough chargers have confirmed an entry that it can never change."),
+    ("Certified", "A charger knows how far a log is final, although it may not hold the entries."),
     ("p50, p99", "Half of all cases are at or below p50, and 99 in 100 are at or below p99."),
     ("Pair", "One session, as seen from one charger."),
     ("Limit", "The shortest time that the cars' trips allow, if phones could carry unlimited data."),

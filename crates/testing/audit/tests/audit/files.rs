@@ -32,13 +32,13 @@ fn writes_the_documented_columns() {
         ),
         (
             "replicas.csv",
-            "charger_id,final_entry_count,ledger_digest,honest_digest",
-            format!("C0,4,{},{}", "09".repeat(32), "08".repeat(32)),
+            "charger_id,final_entry_count,ledger_digest,honest_digest,certified_digest",
+            format!("C0,4,{0},{1},{1}", "09".repeat(32), "08".repeat(32)),
         ),
         (
             "log_ends.csv",
-            "observer_id,charger_id,final_length,final_hash,held_length,unapplied_count",
-            "C0,C3,0,,0,0".into(),
+            "observer_id,charger_id,final_length,final_hash,held_length,unapplied_count,applied_length,certified_length",
+            "C0,C3,0,,0,0,0,0".into(),
         ),
         (
             "finality.csv",

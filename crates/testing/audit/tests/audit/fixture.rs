@@ -98,6 +98,8 @@ fn build_record(plug_ins: Vec<PlugIn>) -> RunRecord {
             final_hash: None,
             held_length: 0,
             unapplied_count: 0,
+            applied_length: 0,
+            certified_length: 0,
         })
     };
     let counters = [("attempts.equivocate", 2), ("bytes.up.ranges", 9_600), ("memory.peak_bytes", 7)];
@@ -122,12 +124,14 @@ fn build_record(plug_ins: Vec<PlugIn>) -> RunRecord {
                 final_entry_count: 4,
                 ledger_digest: [9; 32],
                 honest_digest: Some([8; 32]),
+                certified_digest: Some([8; 32]),
             })
             .into(),
         late_ledger: Vec::new(),
         office_ledger: None,
         late_lengths: Vec::new(),
         applied: Vec::new(),
+        certified: Vec::new(),
         progress: Vec::new(),
         updates: Vec::new(),
         differences: Vec::new(),

@@ -1,4 +1,5 @@
 mod allowances;
+mod certification;
 mod checks;
 mod files;
 mod fixture;

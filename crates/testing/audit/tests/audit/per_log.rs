@@ -10,7 +10,7 @@ use crate::fixture::*;
 /// The last sale is at hour 5, and the last contact at hour 47.
 const DRAIN_MIDPOINT_TIME: i64 = 26 * HOUR_S;
 
-fn edit_log_end(record: &mut RunRecord, observer: ChargerId, charger: ChargerId) -> &mut LogEnd {
+pub fn edit_log_end(record: &mut RunRecord, observer: ChargerId, charger: ChargerId) -> &mut LogEnd {
     record.log_ends.iter_mut().find(|end| (end.observer, end.charger) == (observer, charger)).unwrap()
 }
 
@@ -19,6 +19,7 @@ fn finalize_tampered_entry(record: &mut RunRecord, observer: ChargerId, time: i6
     let (end, entry_hash) = (edit_log_end(record, observer, TAMPERED), [hash_byte; 32]);
     let sequence = end.final_length;
     *end = LogEnd { final_length: sequence + 1, final_hash: Some(entry_hash), held_length: sequence + 1, ..*end };
+    (end.applied_length, end.certified_length) = (sequence + 1, sequence + 1);
     record.tampered_finality.push(Finality { time, observer, charger: TAMPERED, sequence, entry_hash });
     if record.late_ledger.len() as u64 == sequence {
         record.late_ledger.push(build_row(TAMPERED, sequence, hash_byte, "deposit", 0, 0));
@@ -81,7 +82,7 @@ fn late_tampered_entry_excuses_no_other_difference() {
     assert_late_violation(name, "final_entry_count=4; expected 5", |record| record.replicas[1].final_entry_count = 4);
     assert_late_violation(name, "final_entry_count=5; expected 4", |record| record.log_ends.clear());
     assert_late_violation(name, "has no honest_digest", |record| {
-        record.replicas.iter_mut().for_each(|replica| replica.honest_digest = None);
+        record.replicas.iter_mut().for_each(|replica| (replica.honest_digest, replica.certified_digest) = (None, None));
     });
     assert_late_violation(name, "final_entry_count=5; expected 4", |record| {
         (edit_log_end(record, ChargerId(2), DESTROYED).final_length, record.replicas[2].final_entry_count) = (1, 5);

@@ -1,0 +1,87 @@
+//! Chargers that end with certified heads instead of entries.
+
+use cowbridge_audit::*;
+use cowbridge_ids::ChargerId;
+use cowbridge_scenario::DAY_S;
+
+use crate::checks::assert_violation;
+use crate::fixture::*;
+use crate::per_log::edit_log_end;
+
+const OBSERVER: ChargerId = ChargerId(2);
+/// The sum of the windows of `OBSERVER`.
+const TOTAL_WINDOW_BYTES: u64 = 15 * WINDOW_BYTES as u64;
+
+/// Leaves `OBSERVER` with no entry and with all heads, in a ledger of `ledger_bytes`.
+fn replace_entries_by_heads(record: &mut RunRecord, ledger_bytes: u64) {
+    record.certified = record.finality.extract_if(.., |row| row.observer == OBSERVER).collect();
+    let replica = &mut record.replicas[OBSERVER];
+    (replica.final_entry_count, replica.ledger_digest, replica.honest_digest) = (0, [0; 32], Some([0; 32]));
+    let metrics = record.metrics.as_mut().unwrap();
+    metrics.add("ledger_bytes.operations", ledger_bytes - 1);
+    metrics.add("ledger_bytes.records", 1);
+}
+
+#[test]
+fn charger_may_lack_entries_only_if_its_windows_are_below_twice_the_ledger() {
+    let (scenario, mut record) = build_run();
+    replace_entries_by_heads(&mut record, TOTAL_WINDOW_BYTES / 2 + 1);
+    let verdicts = check_record(&scenario, &record);
+    assert!(verdicts.passed, "{verdicts}");
+    assert!(verdicts.to_string().contains("charger_id=C2 has 0 of 4 entries"), "{verdicts}");
+    assert_violation("equal_ledgers", "charger_id=C2 has final_entry_count=0; expected 4", |record| {
+        replace_entries_by_heads(record, TOTAL_WINDOW_BYTES / 2);
+    });
+}
+
+#[test]
+fn charger_that_lacks_entries_needs_every_certified_head() {
+    let assert_head_violation = |name, expected_text, corrupt: fn(&mut RunRecord)| {
+        assert_violation(name, expected_text, |record| {
+            replace_entries_by_heads(record, TOTAL_WINDOW_BYTES);
+            corrupt(record);
+        });
+    };
+    let name = "equal_ledgers";
+    assert_head_violation(name, "certified_digest of charger_id=C2", |record| {
+        record.replicas[OBSERVER].certified_digest = Some([0; 32]);
+    });
+    assert_head_violation(name, "final_entry_count=0", |record| record.replicas[OBSERVER].certified_digest = None);
+    assert_head_violation(name, "certified.csv has no row of observer_id=C2", |record| record.certified.truncate(1));
+    assert_head_violation(name, "but ledger.csv lacks it", |record| record.certified[0].sequence = 3);
+    assert_head_violation("no_conflicting_finality", "observers C0 and C2", |record| {
+        record.certified[0].entry_hash = [0; 32];
+    });
+    assert_head_violation(name, "observer_id=C2 ends with final_length=0", |record| {
+        let row = Finality { time: 0, observer: ChargerId(0), charger: TAMPERED, sequence: 0, entry_hash: [5; 32] };
+        record.tampered_finality.push(row);
+        ChargerId::range(0..2).for_each(|observer| edit_log_end(record, observer, TAMPERED).final_length = 1);
+    });
+}
+
+#[test]
+fn certification_counts_a_later_head_and_leaves_finality_infinite() {
+    let (scenario, mut record) = build_run();
+    replace_entries_by_heads(&mut record, TOTAL_WINDOW_BYTES);
+    record.certified[0] = Finality { time: 40 * HOUR_S, sequence: 2, entry_hash: [3; 32], ..record.certified[0] };
+    let report = Report::new(&scenario, &record, &build_quorum_sets());
+    let (certified_hours, final_hours) =
+        (report.time_to_certification.unwrap().measured_hours, report.time_to_finality.measured_hours);
+    assert_eq!(final_hours.infinite_count - certified_hours.infinite_count, 2);
+    assert!(certified_hours.percentiles.contains(&40.0), "{certified_hours:?}");
+}
+
+#[test]
+fn head_age_is_that_of_the_oldest_uncovered_receipt_of_a_valleys_busiest_log() {
+    let (mut scenario, mut record) = build_run();
+    // Sales last 44 days. The busiest log, C0, has its only receipt on day 0, and C2 has 14 visits from day 5 on.
+    scenario.contacts.iter_mut().for_each(|contact| contact.time *= 24);
+    scenario.contacts[45].requested_wh = 500;
+    let head =
+        Finality { time: 11 * DAY_S, observer: OBSERVER, charger: ChargerId(0), sequence: 1, entry_hash: [2; 32] };
+    record.certified = SURVIVORS.map(|observer| Finality { observer, ..head }).into();
+    let probes = HeadProbes::select(&scenario);
+    assert_eq!((probes.observers, probes.logs), (SURVIVORS.into(), [ChargerId(0)].into()));
+    let ages = Report::new(&scenario, &record, &build_quorum_sets()).time_to_certification.unwrap().head_age_hours;
+    assert_eq!((ages.count, ages.p50, ages.max), (43, 0.0, 10.0 * 24.0));
+}
