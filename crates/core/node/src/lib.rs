@@ -15,6 +15,7 @@
 //! | `monitor` | At the office: how long entries have waited for finality, and for whom |
 //! | `releases` | The pieces of published release files |
 
+mod checkpoints;
 mod consensus;
 mod error;
 mod evidence;
@@ -26,6 +27,7 @@ mod releases;
 mod replica;
 mod store;
 
+pub use checkpoints::Verdict;
 pub use consensus::{LastClaims, PlanStatus};
 pub use error::{NodeError, Unavailable};
 pub use identity::Identity;

@@ -8,7 +8,9 @@ mod ans;
 mod bits;
 mod block_hash;
 mod cache;
+mod certificate;
 mod channel;
+mod checkpoint;
 pub mod codec;
 mod compact_lengths;
 mod crypto;
@@ -58,8 +60,12 @@ pub use account_report::{
 };
 pub use annex::{Annex, GrantValue};
 pub use cache::SharedCache;
+pub use certificate::{Certificate, CheckpointSignature, WireCertificate};
 pub use channel::{
     CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, LinkCache, STEP_WH, SingleUsePayment, count_steps,
+};
+pub use checkpoint::{
+    Checkpoint, CheckpointHead, CheckpointRank, Commitment, CommitmentTag, MAX_CHECKPOINT_LOG_COUNT, ROUND_MINUTES,
 };
 pub use codec::DecodeError;
 pub use compact_lengths::CompactLengths;

@@ -66,6 +66,10 @@ impl Valleys {
         &self.valleys[usize::from(index)]
     }
 
+    pub fn find_named_valley(&self, name: &str) -> Option<ValleyIndex> {
+        self.indexes.get(name).copied()
+    }
+
     /// Returns `None` for a charger whose enrolment has not arrived.
     #[inline]
     pub fn find_valley(&self, charger: ChargerId) -> Option<ValleyIndex> {

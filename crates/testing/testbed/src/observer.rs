@@ -15,14 +15,6 @@ use crate::update_observer::UpdateObserver;
 /// Per charger. Before the drain has ended, nearly every log differs.
 const MAX_DIFFERENCE_COUNT: usize = 32;
 
-fn get_certified_length(replica: &Replica, log: ChargerId) -> u32 {
-    replica.get_final_length(log)
-}
-
-fn get_certified_claim(replica: &Replica, log: ChargerId) -> Option<Claim> {
-    replica.get_final_claim(log)
-}
-
 /// The entry of a sampled receipt.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct Sample {
@@ -121,8 +113,8 @@ impl Observer {
             let reported_length = self.reported_heads.entry(charger).or_default();
             let sequence = sequence.unwrap_or(*reported_length);
             if *reported_length <= sequence
-                && sequence < get_certified_length(replica, charger)
-                && let Some(Claim { length, hash: entry_hash }) = get_certified_claim(replica, charger)
+                && sequence < replica.get_certified_length(charger)
+                && let Some(Claim { length, hash: entry_hash }) = replica.get_certified_claim(charger)
             {
                 *reported_length = length;
                 let sequence = (length - 1).into();
@@ -243,13 +235,13 @@ impl ReplicaReport {
             final_hash: replica.get_applied_claim(charger).filter(|claim| claim.length > 0).map(|claim| claim.hash),
             held_length: replica.get_held_length(charger).into(),
             applied_length: replica.get_applied_length(charger).into(),
-            certified_length: get_certified_length(replica, charger).into(),
+            certified_length: replica.get_certified_length(charger).into(),
             unapplied_count: (replica.get_final_length(charger) - replica.get_applied_length(charger)).into(),
         };
         let (ledger_digest, honest_digest) = (hasher.finalize().into(), Some(honest_hasher.finalize().into()));
         let honest_logs = replica.list_log_ids().filter(|log| !scope.tampered_logs.contains(log));
         let mut certified_hasher = blake3::Hasher::new();
-        for head in honest_logs.filter_map(|log| get_certified_claim(replica, log)) {
+        for head in honest_logs.filter_map(|log| replica.get_certified_claim(log)) {
             certified_hasher.update(&head.hash);
         }
         let certified_digest = Some(certified_hasher.finalize().into());

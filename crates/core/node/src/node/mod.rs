@@ -1,5 +1,6 @@
 //! [`Node`]: owns the seven parts, and orders the steps that span several of them.
 
+mod checkpoints;
 mod contact;
 mod facade;
 mod key_exchange;

@@ -121,7 +121,13 @@ impl Log {
         self.get_length(Side::Accepted)
     }
 
+    /// Returns the length of the prefix that is final, and decoded.
     pub fn get_finalized(&self) -> u32 {
+        self.get_confirmed()
+    }
+
+    /// Returns the part of the final prefix that the ballot has finalized by votes.
+    pub fn get_confirmed(&self) -> u32 {
         self.votes.ballot.get_finalized().min(self.get_accepted()).min(self.get_decoded())
     }
 

@@ -11,6 +11,7 @@ mod archive;
 mod archive_index;
 mod archiving;
 mod ballot_editor;
+mod certified_heads;
 mod keyring;
 mod lanes;
 mod link_prediction;

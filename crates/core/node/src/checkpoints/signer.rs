@@ -1,0 +1,71 @@
+//! What a node may put its signature to.
+
+use cowbridge_fba::{CertifiedPrefix, PlanId, Succession};
+use cowbridge_protocol::{ChargerId, Checkpoint, CheckpointHead, Hash, MAX_CHECKPOINT_LOG_COUNT, ValleyIndex};
+
+use super::commitments::{check_commitment, propose_commitments};
+use crate::Replica;
+
+/// Whether a node may sign a checkpoint. The greater value decides.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Verdict {
+    Valid,
+    /// The node has yet to finalize or to apply something.
+    Pending,
+    /// The node never signs it.
+    Refused,
+}
+
+/// Returns the prefix of `log` that the node may sign under `plan`. It has finalized that by votes, not by a certificate.
+fn find_signable_length(log: ChargerId, plan: PlanId, succession: &Succession, replica: &Replica) -> u32 {
+    succession.find_signable_length(plan, replica.get_terms(log), replica.get_log(log).get_confirmed())
+}
+
+fn collect_hashes(heads: &[CheckpointHead], replica: &Replica) -> Option<Vec<Hash>> {
+    heads.iter().map(|head| replica.get_hash(head.log, head.prefix.length)).collect()
+}
+
+/// Returns a checkpoint of all that the node may sign of `valley` under the newest plan of `succession`.
+pub(crate) fn draft_checkpoint(
+    valley: ValleyIndex,
+    succession: &Succession,
+    (round, proposer): (u32, ChargerId),
+    replica: &Replica,
+) -> Option<Checkpoint> {
+    let (valley, plan) = (replica.get_directory().get_valleys().get_valley(valley), succession.get_newest().plan);
+    let describe_log = |&log: &ChargerId| {
+        let length = Some(find_signable_length(log, plan, succession, replica)).filter(|&length| length > 0)?;
+        Some(CheckpointHead { log, prefix: CertifiedPrefix::from_terms(replica.get_terms(log), length) })
+    };
+    let mut heads = Vec::from_iter(valley.logs.iter().filter_map(describe_log));
+    heads.sort_unstable_by_key(|head| head.log);
+    (1..=MAX_CHECKPOINT_LOG_COUNT).contains(&heads.len()).then_some(())?;
+    let heads_digest = Checkpoint::digest_hashes(&collect_hashes(&heads, replica)?);
+    let checkpoint =
+        Checkpoint { valley: valley.name.clone(), plan, round, proposer, heads, heads_digest, commitments: Vec::new() };
+    Some(Checkpoint { commitments: propose_commitments(&checkpoint, replica), ..checkpoint })
+}
+
+/// Compares `checkpoint` with what the node has finalized of `valley`, whose plans are `succession`.
+pub(crate) fn check_checkpoint(
+    checkpoint: &Checkpoint,
+    valley: ValleyIndex,
+    succession: &Succession,
+    replica: &Replica,
+) -> Verdict {
+    let is_final = |&CheckpointHead { log, prefix }: &CheckpointHead| {
+        replica.get_directory().get_valleys().find_valley(log) == Some(valley)
+            && prefix.length <= find_signable_length(log, checkpoint.plan, succession, replica)
+            && prefix == CertifiedPrefix::from_terms(replica.get_terms(log), prefix.length)
+    };
+    let is_open = succession.find_plan(checkpoint.plan).is_some_and(|plan| plan.is_open);
+    let is_held = is_open && checkpoint.heads.iter().all(is_final);
+    let Some(hashes) = is_held.then(|| collect_hashes(&checkpoint.heads, replica)).flatten() else {
+        return Verdict::Pending;
+    };
+    if Checkpoint::digest_hashes(&hashes) != checkpoint.heads_digest {
+        return Verdict::Refused;
+    }
+    let verdicts = checkpoint.commitments.iter().map(|commitment| check_commitment(commitment, checkpoint, replica));
+    verdicts.fold(Verdict::Valid, Verdict::max)
+}
