@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use cowbridge_ledger::{Account, Citations};
-use cowbridge_node::{AccountReporter, RecordLookup};
+use cowbridge_node::{AccountReporter, RecordLookup, ReportPurpose};
 use cowbridge_protocol::{
     ChargerId, DriverId, GrantKind, GrantTotals, Operation, PrivateRecord, RESERVE, RecordNumber,
 };
@@ -68,7 +68,8 @@ impl Charger {
         let (mut net_wh, mut debt_wh) = (0, 0);
         // Too high if settlements precede the counted grants. The driver limit binds in any case.
         let mut reserve_wh = i64::from(totals.get_total_wh(RESERVE)) - totals.get_cancelled_wh(RESERVE);
-        let rows = self.node.describe_accounts(driver, logs, &[], &mut { MAX_READ_ENTRY_COUNT });
+        let rows =
+            self.node.describe_accounts_for(ReportPurpose::Solvency, driver, logs, &[], &mut { MAX_READ_ENTRY_COUNT });
         for (&log, row) in &rows {
             reserve_wh += i64::from(row.recalled_wh);
             // A debt to a stopped log can never be repaid, and is no fault of the driver's.

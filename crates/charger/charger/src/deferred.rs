@@ -146,10 +146,13 @@ impl Charger {
         };
         let replica = self.node.get_replica();
         let compute_entry_minute = || {
-            let state = replica.get_checked_state(log)?;
-            (sequence + 1..state.get_length()).try_fold(state.get_minute(), |minute, later| {
-                Some(minute.wrapping_sub(replica.read_entry(log, later)?.elapsed_minutes as u32))
-            })
+            let prefix = replica.get_prefix(log)?;
+            let read_elapsed = |sequence| Some(replica.read_entry(log, sequence)?.elapsed_minutes);
+            // The request may lie beyond the prefix of a followed log.
+            let (mut earlier, mut later) = (prefix.get_length()..sequence + 1, sequence + 1..prefix.get_length());
+            let minute =
+                earlier.try_fold(prefix.get_minute(), |minute, it| Some(minute.wrapping_add_signed(read_elapsed(it)?)));
+            later.try_fold(minute?, |minute, it| Some(minute.wrapping_sub(read_elapsed(it)? as u32)))
         };
         compute_entry_minute().is_none_or(|minute| minute <= cutoff_minute)
     }

@@ -95,6 +95,8 @@ enum Job {
     Compaction,
     /// Yields to the other jobs after each step.
     Scrub(ScrubCursor),
+    /// Converts logs to the states of their valleys. It yields likewise.
+    Conversion,
 }
 
 #[derive(Default)]
@@ -152,6 +154,7 @@ impl Scheduler {
         connection.state = if is_closed { State::Closed } else { State::AwaitingInput };
         if is_closed {
             self.push_job(Job::Compaction);
+            self.push_job(Job::Conversion);
         }
         self.outputs.push_back(Output::Reply(id, reply));
     }
@@ -204,6 +207,7 @@ impl Charger {
             self.node.defer_compaction();
         }
         self.node.set_max_resident_account_count(self.tuning.max_resident_account_count);
+        self.node.set_max_applied_log_count(self.tuning.max_applied_log_count);
         let contact = ChargerContact::new(self, window_bytes, time)?;
         let scheduler = &mut self.scheduler;
         scheduler.contact_count += 1;
@@ -275,15 +279,17 @@ impl Charger {
             Job::Commit => {
                 self.node.commit(time)?;
                 self.scheduler.push_job(Job::Compaction);
+                self.scheduler.push_job(Job::Conversion);
                 false
             }
             Job::Compaction if self.tuning.is_compaction_manual => false,
             Job::Compaction => self.node.run_compaction_step(self.tuning.step_write_bytes, time)?,
             Job::Scrub(cursor) => self.node.scrub_archive(cursor),
+            Job::Conversion => self.node.run_conversion_step(),
         };
         match job {
             _ if !has_more_steps => {}
-            Job::Scrub(_) => self.scheduler.jobs.push_back(job),
+            Job::Scrub(_) | Job::Conversion => self.scheduler.jobs.push_back(job),
             _ => self.scheduler.jobs.push_front(job),
         }
         Ok(())

@@ -94,8 +94,8 @@ impl Charger {
     fn find_closes(&self, driver: DriverId, payments: &[EntryId], mut entry_budget: u32) -> Vec<ReportedClose> {
         let (replica, mut starts) = (self.node.get_replica(), BTreeMap::new());
         for &EntryId { log, sequence } in payments {
-            let Some(state) = replica.get_checked_state(log) else { continue };
-            if state.list_open_sessions().iter().all(|session| session.sequence != sequence) {
+            let Some(prefix) = replica.get_prefix(log) else { continue };
+            if prefix.list_open_sessions().iter().all(|session| session.sequence != sequence) {
                 starts.entry(log).and_modify(|start| *start = sequence.min(*start)).or_insert(sequence);
             }
         }

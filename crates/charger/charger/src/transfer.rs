@@ -37,7 +37,7 @@ impl Charger {
             .is_some_and(|(source, own)| source.valley == own.valley && source.daily_sessions >= BUSY_DAILY_SESSIONS)
     }
 
-    /// Returns whether the replica shows that the source can no longer execute `order`.
+    /// Returns whether the replica shows that the source can no longer execute `order`. Only an applied log can.
     pub(crate) fn is_order_void(&self, order: &TransferOrder) -> bool {
         let replica = self.node.get_replica();
         let state = replica.get_checked_state(order.source);

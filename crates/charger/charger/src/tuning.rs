@@ -14,6 +14,8 @@ pub struct Tuning {
     pub max_preparatory_count: usize,
     /// Accounts of other chargers' logs above which the least recently used half moves to the archive.
     pub max_resident_account_count: usize,
+    /// Logs up to which the charger applies valleys that it need not. With 0 it follows them all.
+    pub max_applied_log_count: usize,
     /// Leaves compactions to a caller that runs [`cowbridge_node::Node::run_compaction_step`] itself.
     pub is_compaction_manual: bool,
 }
@@ -25,6 +27,7 @@ impl Default for Tuning {
             step_write_bytes: 128 * 1_024,
             max_preparatory_count: 12,
             max_resident_account_count: cowbridge_node::DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT,
+            max_applied_log_count: cowbridge_node::DEFAULT_MAX_APPLIED_LOG_COUNT,
             is_compaction_manual: false,
         }
     }

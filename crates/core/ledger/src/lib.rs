@@ -17,5 +17,8 @@ pub use advances::{Advances, Recalled};
 pub use chain::{Chain, SuffixEdit};
 pub use prefetch::{ChainAccess, prefetch_chains};
 pub use rejection::{Dependency, Rejection, Violation};
-pub use state::{Authorizations, Citations, DatedReport, LogState, Posting, PostingKind, Transfer};
+pub use state::{
+    Authorizations, Citations, DatedReport, Declarations, LogState, Posting, PostingKind, Transfer, find_payment,
+    find_transfer,
+};
 pub use transition::{MAX_OPEN_SESSION_COUNT, WRITE_BUDGET_CAPACITY};

@@ -6,7 +6,7 @@ use std::num::NonZeroU32;
 use cowbridge_fba::PlanSwitch;
 use cowbridge_protocol::{
     ChannelLink, ChargerId, ChargerReport, Directory, DriverId, Entry, Epoch, Hash, KeyId, LedgerFormat, LinkRewind,
-    OPENED_ACCOUNT, Openings, Operation, PrivateRecord, RecordNumber, Signature, Signed, TransferOrder,
+    Openings, Operation, PrivateRecord, RecordNumber, Signature, Signed, TransferOrder,
 };
 use serde::{Deserialize, Serialize};
 
@@ -145,7 +145,7 @@ pub struct DatedReport {
 
 /// What a log has said about its charger and its own encoding.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub(crate) struct Declarations {
+pub struct Declarations {
     pub last_report: Option<DatedReport>,
     /// The sequence number after the entry with `SelectFormat`.
     pub format_3_start: Option<NonZeroU32>,
@@ -153,6 +153,25 @@ pub(crate) struct Declarations {
     pub deposit_base: u32,
     /// Each `SelectKey`, with the sequence number after its entry.
     pub key_selections: Vec<(KeyId, u32)>,
+}
+
+impl Declarations {
+    /// See [`LogState::get_format`].
+    #[inline]
+    pub fn get_format(&self, sequence: u32) -> LedgerFormat {
+        let is_selected = self.format_3_start.is_some_and(|start| start.get() <= sequence);
+        if is_selected { LedgerFormat::VERSION_3 } else { LedgerFormat::BASE }
+    }
+
+    /// See [`LogState::get_key_id`].
+    #[inline]
+    pub fn get_key_id(&self, sequence: u32) -> Option<KeyId> {
+        self.key_selections.iter().rfind(|&&(_, start)| start <= sequence).map(|&(id, _)| id)
+    }
+
+    pub fn list_key_ids(&self) -> impl Iterator<Item = KeyId> {
+        self.key_selections.iter().map(|&(id, _)| id)
+    }
 }
 
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -298,18 +317,22 @@ impl LogState {
     /// entry in between selects another one.
     #[inline]
     pub fn get_format(&self, sequence: u32) -> LedgerFormat {
-        let is_selected = self.declarations.format_3_start.is_some_and(|start| start.get() <= sequence);
-        if is_selected { LedgerFormat::VERSION_3 } else { LedgerFormat::BASE }
+        self.declarations.get_format(sequence)
     }
 
     pub fn list_key_ids(&self) -> impl Iterator<Item = KeyId> {
-        self.declarations.key_selections.iter().map(|&(id, _)| id)
+        self.declarations.list_key_ids()
+    }
+
+    #[inline]
+    pub fn get_declarations(&self) -> &Declarations {
+        &self.declarations
     }
 
     /// Like [`Self::get_format`], for the ledger key. `None` is the founding key.
     #[inline]
     pub fn get_key_id(&self, sequence: u32) -> Option<KeyId> {
-        self.declarations.key_selections.iter().rfind(|&&(_, start)| start <= sequence).map(|&(id, _)| id)
+        self.declarations.get_key_id(sequence)
     }
 
     /// See [`Operation::RelativeDeposit`].
@@ -333,6 +356,11 @@ impl LogState {
         self.recalls.get(&driver).copied()
     }
 
+    /// Lists each source with one more than the sequence number of its last transfer taken in, by ascending source.
+    pub fn list_transfer_ends(&self) -> impl Iterator<Item = (ChargerId, u32)> {
+        self.transfer_ends.iter().map(|(&source, &end)| (source, end))
+    }
+
     /// Returns whether the transfer at `sequence` of `source` can no longer be taken in.
     pub fn has_passed_transfer(&self, source: ChargerId, sequence: u32) -> bool {
         self.transfer_ends.get(&source).is_some_and(|&end| sequence < end)
@@ -340,34 +368,39 @@ impl LogState {
 
     /// Returns the driver, the amount and the advanced part of the payment in an entry that this state has applied.
     pub fn find_payment(&self, entry: &Entry) -> Option<(DriverId, u32, u32)> {
-        entry.operations.iter().enumerate().find_map(|(index, operation)| {
-            let (account, amount_wh, advanced_wh) = match *operation {
-                Operation::Payment { account, amount_wh } => (account, amount_wh, 0),
-                Operation::AdvancedPayment { account, amount_wh, advanced_wh, .. }
-                | Operation::ExtendedPayment { account, amount_wh, advanced_wh, .. } => {
-                    (account, amount_wh, advanced_wh)
-                }
-                _ => return None,
-            };
-            Some((self.find_driver(entry, index, account)?, amount_wh, advanced_wh))
-        })
+        find_payment(entry, |account| self.get_driver(account))
     }
 
     /// Returns the driver of `account`, as the operation at `operation_index` of an applied entry names it.
     pub fn find_driver(&self, entry: &Entry, operation_index: usize, account: u32) -> Option<DriverId> {
-        match account {
-            OPENED_ACCOUNT => entry.find_opened_driver(operation_index),
-            _ => self.get_driver(account),
-        }
+        entry.find_driver(operation_index, account, |account| self.get_driver(account))
     }
 
     /// Returns the transfer out in an entry that this state has applied.
     pub fn find_transfer(&self, entry: &Entry) -> Option<Transfer> {
-        entry.operations.iter().enumerate().find_map(|(index, operation)| match *operation {
-            Operation::TransferOut { account, destination, amount_wh, .. } => {
-                Some(Transfer { driver: self.find_driver(entry, index, account)?, destination, amount_wh })
-            }
-            _ => None,
-        })
+        find_transfer(entry, |account| self.get_driver(account))
     }
+}
+
+/// Returns the driver, the amount and the advanced part of the payment in `entry`. `get_driver` takes an account index.
+pub fn find_payment(entry: &Entry, get_driver: impl Fn(u32) -> Option<DriverId>) -> Option<(DriverId, u32, u32)> {
+    entry.operations.iter().enumerate().find_map(|(index, operation)| {
+        let (account, amount_wh, advanced_wh) = match *operation {
+            Operation::Payment { account, amount_wh } => (account, amount_wh, 0),
+            Operation::AdvancedPayment { account, amount_wh, advanced_wh, .. }
+            | Operation::ExtendedPayment { account, amount_wh, advanced_wh, .. } => (account, amount_wh, advanced_wh),
+            _ => return None,
+        };
+        Some((entry.find_driver(index, account, &get_driver)?, amount_wh, advanced_wh))
+    })
+}
+
+/// Returns the transfer out in `entry`. `get_driver` takes an account index.
+pub fn find_transfer(entry: &Entry, get_driver: impl Fn(u32) -> Option<DriverId>) -> Option<Transfer> {
+    entry.operations.iter().enumerate().find_map(|(index, operation)| match *operation {
+        Operation::TransferOut { account, destination, amount_wh, .. } => {
+            Some(Transfer { driver: entry.find_driver(index, account, &get_driver)?, destination, amount_wh })
+        }
+        _ => None,
+    })
 }

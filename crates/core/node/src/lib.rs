@@ -33,13 +33,13 @@ pub use error::{NodeError, Unavailable};
 pub use identity::Identity;
 pub use monitor::{AbsentValidators, ChargerActivity, FinalityStatus, MAX_SIGNATURE_GAP_S, PendingEntry};
 pub use node::{
-    Contact, Disks, Durable, Event, IncompleteLog, KeyAbsence, LogStatus, MemberStatus, Node, NodeStatus, Outbox,
-    RequestCutoff, VoidRequests,
+    Contact, DEFAULT_MAX_APPLIED_LOG_COUNT, Disks, Durable, Event, IncompleteLog, KeyAbsence, LogStatus, MemberStatus,
+    Node, NodeStatus, Outbox, RequestCutoff, VoidRequests,
 };
 pub use releases::InstalledBuild;
 pub use replica::{
-    ARCHIVE_FILE, AccountReporter, AppliedEntry, DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT, Network, Notice, NoticeKind,
-    PastSession, RecordLookup, Replica, ScrubCursor, SessionScan,
+    ARCHIVE_FILE, AccountReporter, AppliedEntry, DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT, LogPrefix, Network, Notice,
+    NoticeKind, PastSession, RecordLookup, Replica, ReportPurpose, ScrubCursor, SessionScan, ValleyState,
 };
 pub use store::{
     JOURNAL_FILE, SNAPSHOT_FILE, Statistics, StoreCheck, StoreCheckError, WRITE_ONLY_FILES, compute_max_journal_bytes,

@@ -43,6 +43,10 @@ impl SharedCache {
 }
 
 impl Directory {
+    pub fn has_shared_cache(&self) -> bool {
+        self.cache.is_some()
+    }
+
     /// Returns what some node has offered for this log and length, or else offers `create_base()`. Returns `None`
     /// without a cache.
     ///

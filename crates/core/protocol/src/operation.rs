@@ -135,7 +135,24 @@ pub enum Operation {
 }
 
 impl Operation {
-    fn get_record_mut(&mut self) -> Option<&mut RecordNumber> {
+    /// Returns the index of the account that the operation names.
+    pub fn get_account_mut(&mut self) -> Option<&mut u32> {
+        match self {
+            Self::BindKey { account, .. }
+            | Self::Deposit { account, .. }
+            | Self::RelativeDeposit { account, .. }
+            | Self::OpenChannel { account, .. }
+            | Self::Payment { account, .. }
+            | Self::AdvancedPayment { account, .. }
+            | Self::ExtendedPayment { account, .. }
+            | Self::Recall { account, .. }
+            | Self::TransferOut { account, .. }
+            | Self::TransferIn { account, .. } => Some(account),
+            _ => None,
+        }
+    }
+
+    pub fn get_record_mut(&mut self) -> Option<&mut RecordNumber> {
         match self {
             Self::BindKey { record, .. }
             | Self::Deposit { record, .. }
@@ -168,25 +185,10 @@ impl Entry {
     pub fn abbreviate_accounts(&mut self, account_count: u32) {
         let mut opened_account = None;
         for operation in &mut self.operations {
-            match operation {
-                Operation::OpenAccount { .. } => {
-                    opened_account = Some(opened_account.map_or(account_count, |index| index + 1));
-                }
-                Operation::BindKey { account, .. }
-                | Operation::Deposit { account, .. }
-                | Operation::RelativeDeposit { account, .. }
-                | Operation::OpenChannel { account, .. }
-                | Operation::Payment { account, .. }
-                | Operation::AdvancedPayment { account, .. }
-                | Operation::ExtendedPayment { account, .. }
-                | Operation::Recall { account, .. }
-                | Operation::TransferOut { account, .. }
-                | Operation::TransferIn { account, .. }
-                    if Some(*account) == opened_account =>
-                {
-                    *account = OPENED_ACCOUNT;
-                }
-                _ => {}
+            if matches!(operation, Operation::OpenAccount { .. }) {
+                opened_account = Some(opened_account.map_or(account_count, |index| index + 1));
+            } else if let Some(account) = operation.get_account_mut().filter(|it| Some(**it) == opened_account) {
+                *account = OPENED_ACCOUNT;
             }
         }
     }
@@ -237,6 +239,16 @@ impl Entry {
             Operation::SelectKey(id) => Some(id),
             _ => None,
         })
+    }
+
+    /// Returns the driver of `account`, as the operation at `operation_index` names it. `get_driver` takes an account index.
+    pub fn find_driver(
+        &self,
+        operation_index: usize,
+        account: u32,
+        get_driver: impl Fn(u32) -> Option<DriverId>,
+    ) -> Option<DriverId> {
+        if account == OPENED_ACCOUNT { self.find_opened_driver(operation_index) } else { get_driver(account) }
     }
 
     /// Returns the driver that [`OPENED_ACCOUNT`] stands for in the operation at `operation_index`.

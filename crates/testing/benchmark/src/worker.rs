@@ -132,8 +132,8 @@ fn inspect_node(node: &Node) -> Result<Inspection> {
         final_entry_count: status.final_entry_count,
         account_count: (0..)
             .map(ChargerId)
-            .map_while(|log| replica.get_checked_state(log))
-            .map(|state| state.count_accounts())
+            .map_while(|log| replica.get_prefix(log))
+            .map(|prefix| prefix.count_accounts())
             .sum(),
         resident_account_count: replica.count_resident_accounts(),
         record_count: status.record_count,

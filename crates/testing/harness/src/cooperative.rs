@@ -203,7 +203,11 @@ impl Cooperative {
         for (id, machine) in ChargerId::enumerate(&self.machines) {
             let status = machine.get_node().get_status();
             assert_eq!(machine.list_final_claims(), self.machines[0].list_final_claims(), "charger={id}: {status:?}");
-            assert_eq!(status.applied_entry_count, status.held_entry_count, "charger={id}: {status:?}");
+            assert_eq!(
+                (status.final_entry_count, status.waiting_entry_count),
+                (status.held_entry_count, 0),
+                "charger={id}: {status:?}"
+            );
             assert_eq!((status.unavailable, status.recovering_log_count), (None, 0), "charger={id}: {status:?}");
             assert_eq!(status.convicted, [], "charger={id}");
         }

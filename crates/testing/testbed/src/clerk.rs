@@ -266,7 +266,7 @@ impl OfficeClerk {
     pub fn read_differing_ledger(&self, first_replica: &Replica) -> anyhow::Result<Option<Vec<audit::LedgerRow>>> {
         let replica = self.office.get_node().get_replica();
         let find_hash = |replica: &Replica, log| {
-            replica.get_applied_claim(log).filter(|claim| claim.length > 0).map(|claim| claim.hash)
+            replica.get_processed_claim(log).filter(|claim| claim.length > 0).map(|claim| claim.hash)
         };
         let is_equal = replica.list_log_ids().all(|log| find_hash(replica, log) == find_hash(first_replica, log));
         (!is_equal).then(|| read_ledger(replica, &self.driver_indexes, &mut Metrics::default())).transpose()

@@ -138,7 +138,7 @@ impl Observer {
             }
         }
         let applied = self.unapplied_samples.extract_if(.., |row| {
-            replica.get_checked_state(row.charger).is_some_and(|state| row.sequence < state.get_length().into())
+            replica.get_prefix(row.charger).is_some_and(|prefix| row.sequence < prefix.get_length().into())
         });
         observation.applied.extend(applied.map(|row| audit::Finality { time, ..row }));
         if self.reported_day.replace(time / DAY_S) != Some(time / DAY_S) {
@@ -211,7 +211,8 @@ impl ReplicaReport {
         get_common_length: impl Fn(ChargerId) -> u32,
     ) -> Self {
         let mut late_rows = Vec::new();
-        for &log in scope.tampered_logs.iter().filter(|&&log| replica.get_applied_length(log) > get_common_length(log))
+        for &log in
+            scope.tampered_logs.iter().filter(|&&log| replica.get_processed_length(log) > get_common_length(log))
         {
             // If the archive is damaged, `check` reports the missing rows.
             replica.replay_final_entries(&mut LogState::new(log), |entry| {
@@ -221,7 +222,7 @@ impl ReplicaReport {
             });
         }
         let (mut hasher, mut honest_hasher, mut final_entry_count) = (blake3::Hasher::new(), blake3::Hasher::new(), 0);
-        for (log, claim) in replica.list_log_ids().filter_map(|log| Some((log, replica.get_applied_claim(log)?))) {
+        for (log, claim) in replica.list_log_ids().filter_map(|log| Some((log, replica.get_processed_claim(log)?))) {
             hasher.update(&claim.hash);
             if !scope.tampered_logs.contains(&log) {
                 honest_hasher.update(&claim.hash);
@@ -231,12 +232,12 @@ impl ReplicaReport {
         let describe_log = |&charger: &ChargerId| audit::LogEnd {
             observer,
             charger,
-            final_length: replica.get_applied_length(charger).into(),
-            final_hash: replica.get_applied_claim(charger).filter(|claim| claim.length > 0).map(|claim| claim.hash),
+            final_length: replica.get_processed_length(charger).into(),
+            final_hash: replica.get_processed_claim(charger).filter(|claim| claim.length > 0).map(|claim| claim.hash),
             held_length: replica.get_held_length(charger).into(),
             applied_length: replica.get_applied_length(charger).into(),
             certified_length: replica.get_certified_length(charger).into(),
-            unapplied_count: (replica.get_final_length(charger) - replica.get_applied_length(charger)).into(),
+            unapplied_count: (replica.get_final_length(charger) - replica.get_processed_length(charger)).into(),
         };
         let (ledger_digest, honest_digest) = (hasher.finalize().into(), Some(honest_hasher.finalize().into()));
         let honest_logs = replica.list_log_ids().filter(|log| !scope.tampered_logs.contains(log));
@@ -333,10 +334,10 @@ pub struct LogEnd {
 
 pub fn list_log_ends(replica: &Replica) -> Vec<LogEnd> {
     let describe_log = |log| LogEnd {
-        final_length: replica.get_applied_length(log),
-        final_hash_prefix: replica.get_applied_claim(log).and_then(|claim| claim.hash.first_chunk().copied()),
-        pending_count: replica.get_held_length(log).saturating_sub(replica.get_applied_length(log)),
-        unapplied_count: replica.get_final_length(log) - replica.get_applied_length(log),
+        final_length: replica.get_processed_length(log),
+        final_hash_prefix: replica.get_processed_claim(log).and_then(|claim| claim.hash.first_chunk().copied()),
+        pending_count: replica.get_held_length(log).saturating_sub(replica.get_processed_length(log)),
+        unapplied_count: replica.get_final_length(log) - replica.get_processed_length(log),
     };
     replica.list_log_ids().map(describe_log).collect()
 }
@@ -393,7 +394,7 @@ pub fn read_ledger(
             );
         });
         anyhow::ensure!(is_complete, "the final entries of charger={charger} cannot be read back");
-        let final_length = replica.get_applied_length(charger);
+        let final_length = replica.get_processed_length(charger);
         for segment in replica.read_segments(charger, 0, final_length) {
             let operations =
                 segment.get_operations(segment.get_block_index() * BLOCK_LENGTH, segment.get_end().min(final_length));

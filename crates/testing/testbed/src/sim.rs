@@ -391,7 +391,7 @@ impl Simulation<'_> {
             ..RunRecord::default()
         };
         let reports = survivors.iter().filter_map(|&charger| {
-            let get_common_length = |log| first_replica.get_applied_length(log);
+            let get_common_length = |log| first_replica.get_processed_length(log);
             Some(ReplicaReport::new(charger, get_replica(charger)?, &self.observation_scope, get_common_length))
         });
         let (reports, ledger_ends) = (Vec::from_iter(reports), list_log_ends(first_replica));

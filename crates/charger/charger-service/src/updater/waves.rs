@@ -75,7 +75,7 @@ pub(super) fn collect_awaited_validators(node: &Node, upgrade: &Upgrade) -> Awai
     let statement_times = BTreeMap::from_iter(members.iter().map(|member| (member.charger, member.statement_time)));
     let start_time = replica.get_directory().get_roster().start_time;
     let find_report = |id| {
-        let dated = replica.get_checked_state(id)?.get_last_report()?;
+        let dated = replica.get_prefix(id)?.get_last_report()?;
         let report_time = start_time + 60 * i64::from(dated.minute);
         let has_voted = statement_times.get(&id).is_some_and(|&time| time >= Some(report_time));
         Some(Report { version: dated.report.software_version, has_voted })

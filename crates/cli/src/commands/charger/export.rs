@@ -41,13 +41,14 @@ pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Resu
         let log_count = status.recovering_log_count;
         ensure!(log_count == 0, "{log_count} logs are behind the rollback guard, so the ledger would be incomplete");
         // After a disk fault, an earlier export may have had these entries.
-        let unapplied_count = status.final_entry_count - status.applied_entry_count;
+        let unapplied_count = status.waiting_entry_count;
         ensure!(
             unapplied_count == 0 || arguments.allow_incomplete,
             "{unapplied_count} final entries wait for a record or transfer which their log cites, so the ledger would \
              be incomplete; let phones visit, or pass --allow-incomplete"
         );
-        let progress = ProgressBar::new(status.applied_entry_count);
+        let entry_count = status.final_entry_count - unapplied_count;
+        let progress = ProgressBar::new(entry_count);
         write_output_file(path, |output| write_ledger(node.get_replica(), output, &progress)).map_err(|error| {
             match error {
                 // The archive is at fault, not the output file.
@@ -64,8 +65,8 @@ pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Resu
             );
         }
         match arguments.json {
-            true => println!("{:#}", json!({ "entry_count": status.applied_entry_count })),
-            false => println!("Wrote {} final entries to {}", status.applied_entry_count, path.display()),
+            true => println!("{:#}", json!({ "entry_count": entry_count })),
+            false => println!("Wrote {} final entries to {}", entry_count, path.display()),
         }
     }
     if let Some(path) = &arguments.bundle {
@@ -139,7 +140,7 @@ fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBa
                 ),
             ));
         }
-        progress.inc(replica.get_applied_length(log).into());
+        progress.inc(replica.get_processed_length(log).into());
     }
     writer.finish().map(drop)
 }

@@ -224,14 +224,19 @@ impl Round<'_> {
     /// The node accepts an entry that it cannot check yet only if that entry is final without this accept. So an honest
     /// node has checked every accepted entry, even if a blocking set is Byzantine.
     fn accept_unchecked_entries(&mut self, batch: &Batch, justified_lengths: &Lanes) {
-        let terms = self.replica.collect_terms(batch.valley, batch.index);
-        let confirmed_lengths =
-            self.get_succession(batch).find_confirmed_lengths(&terms, self.read_backed_lengths(batch));
-        let lengths = combine_lanes(justified_lengths, &confirmed_lengths, u32::min);
+        let lengths = self.limit_to_confirmed_lengths(batch, justified_lengths);
         for (&id, length) in batch.logs.iter().zip(lengths).filter(|&(_, length)| length > 0) {
             self.replica.decode_ahead(id, length);
             BallotEditor::new(self.replica, id).back_followed_branch(Side::Accepted, length);
         }
+    }
+
+    /// Returns the parts of `justified_lengths` that are final without the node's own accept.
+    pub(super) fn limit_to_confirmed_lengths(&self, batch: &Batch, justified_lengths: &Lanes) -> Lanes {
+        let terms = self.replica.collect_terms(batch.valley, batch.index);
+        let confirmed_lengths =
+            self.get_succession(batch).find_confirmed_lengths(&terms, self.read_backed_lengths(batch));
+        combine_lanes(justified_lengths, &confirmed_lengths, u32::min)
     }
 
     fn apply_finality_rule(&mut self, batch: &Batch) {
@@ -306,9 +311,8 @@ impl Round<'_> {
     /// Convicts the origin of log `id` if the entry after its checked prefix is invalid.
     fn convict_invalid_entry(&mut self, id: ChargerId) {
         let log = self.replica.get_log(id);
-        let (checked, is_invalid) =
-            (log.get_checked(), matches!(log.get_accounts().get_rejection(), Some(Rejection::Invalid(_))));
-        if is_invalid && !self.evidence.is_convicted(id) {
+        let (checked, is_invalid) = (log.get_checked(), matches!(log.get_rejection(), Some(Rejection::Invalid(_))));
+        if is_invalid && log.get_accounts().is_some() && !self.evidence.is_convicted(id) {
             let accusation =
                 self.replica.get_log(id).get_chain().select_segment(checked, checked).map(std::borrow::Cow::Borrowed);
             let accusation = accusation

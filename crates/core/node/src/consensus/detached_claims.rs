@@ -73,6 +73,7 @@ impl Round<'_> {
             None => log.can_claim(side) && old_length <= branch.common_length,
         };
         if !extends_claim
+            || log.get_accounts().is_none()
             || branch.common_length < log.get_accepted()
             || !valley.is_some_and(|valley| self.uses_side(side, valley))
         {

@@ -15,7 +15,7 @@ use cowbridge_protocol::{
 use cowbridge_sync::{RequestedHead, trace_branch};
 
 use super::Round;
-use crate::replica::{BallotEditor, Replayer};
+use crate::replica::{BallotEditor, DecodingLimit, FollowedLog, LogContent, Notices, Replayer};
 use crate::{AppliedEntry, Replica};
 
 /// A claim in a member's latest statement that is not on the followed branch, or not yet.
@@ -205,7 +205,13 @@ impl Round<'_> {
             [followed.min(branch.common_length).max(foreign)]
         };
         let terms = [self.get_common_terms(id, branch)];
-        committee.get_succession().find_justified_lengths(side, &terms, &[log.get_finalized()], get_length)[0]
+        let [length] =
+            committee.get_succession().find_justified_lengths(side, &terms, &[log.get_finalized()], get_length);
+        // A node that checks nothing accepts only what is final without its accept.
+        match log.get_accounts() {
+            Some(_) => length,
+            None => length.min(committee.get_succession().find_confirmed_lengths(&terms, get_length)[0]),
+        }
     }
 
     /// Returns the state after the first `length` entries of `chain`, which holds `branch`. It ends earlier at an entry
@@ -218,12 +224,36 @@ impl Round<'_> {
         length: u32,
         visit: impl FnMut(AppliedEntry),
     ) -> LogState {
-        // The terms omit a citation of the first plan, and the state does not.
-        let switches = self.replica.get_log(id).list_plan_switches();
-        let switch_count = switches.partition_point(|switch| switch.length <= branch.common_length);
-        let mut state = LogState::new(id);
+        let (mut state, switch_count) = (self.replica.find_replay_start(id), self.count_common_switches(id, branch));
         _ = Replayer::new(self.replica).advance_to_new_switch(&mut state, chain, (length, length), switch_count, visit);
         state
+    }
+
+    /// Unlike the terms, the count includes a citation of the first plan.
+    fn count_common_switches(&self, id: ChargerId, branch: &Branch) -> usize {
+        self.replica.get_log(id).list_plan_switches().partition_point(|switch| switch.length <= branch.common_length)
+    }
+
+    /// Like [`Self::replay_branch`], in the state in which the node holds the log. Returns `None` if a page is damaged.
+    fn build_branch_content(&self, id: ChargerId, branch: &Branch, chain: &Chain, length: u32) -> Option<LogContent> {
+        let mut notices = Notices::default();
+        let mut followed = match self.replica.get_log(id).get_content() {
+            LogContent::Applied(_) => {
+                let visit = |entry: AppliedEntry| self.replica.collect_notices(&entry, &mut notices);
+                let state = self.replay_branch(id, branch, chain, length, visit);
+                return Some(LogContent::from_state(state, notices));
+            }
+            LogContent::Followed(followed) if followed.get_decoder().get_length() <= branch.common_length => {
+                followed.clone()
+            }
+            LogContent::Followed(_) => {
+                FollowedLog::from_state(&self.replica.find_replay_start(id), notices, self.replica)?
+            }
+        };
+        followed.rewind_request_scan(branch.common_length);
+        let limit = DecodingLimit { end: length, known_switch_count: self.count_common_switches(id, branch) };
+        followed.decode_entries(self.replica, chain, limit);
+        Some(LogContent::Followed(followed))
     }
 
     /// Returns the terms of the decoded entries that `branch` shares with the followed one.
@@ -243,20 +273,17 @@ impl Round<'_> {
         acceptable_length: Option<u32>,
     ) -> bool {
         let (chain, dropped) = splice_branch(self.replica, id, branch);
-        let (mut state, mut notices) = (LogState::new(id), crate::replica::Notices::default());
-        if let Some(length) = acceptable_length {
-            let visit = |entry: AppliedEntry| self.replica.collect_notices(&entry, &mut notices);
-            state = self.replay_branch(id, branch, &chain, length, visit);
-            if state.get_length() <= branch.common_length {
-                return false;
-            }
-        }
+        let content = self.build_branch_content(id, branch, &chain, acceptable_length.unwrap_or(0));
+        let passes_fork = |content: &LogContent| content.get_prefix().get_length() > branch.common_length;
+        let Some(content) = content.filter(|content| acceptable_length.is_none() || passes_fork(content)) else {
+            return false;
+        };
         tracing::warn!(
             log = self.replica.get_directory().format_charger(id),
             fork = branch.common_length,
             "switching branch"
         );
-        self.replica.replace_branch(chain, state, notices);
+        self.replica.replace_branch(chain, content);
         if acceptable_length.is_some() {
             BallotEditor::new(self.replica, id).accept_new_branch(branch.common_length);
         }

@@ -24,7 +24,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use cowbridge_fba::{QuorumPolicy, Succession};
-use cowbridge_protocol::{ChargerId, Scope, Segment, Side};
+use cowbridge_protocol::{ChargerId, Scope, Segment, Side, ValleyIndex};
 use cowbridge_storage::StorageError;
 use cowbridge_sync::{RequestedHead, Salt, StatementCache, StatementPosition};
 
@@ -141,11 +141,22 @@ impl Consensus {
             && replica.get_own_log().is_some_and(|id| self.committees.get_statements().is_requested(id, scope))
     }
 
+    /// Returns whether the node validates `valley`, or its statements cover a log of it.
+    pub fn is_voting_on(&self, valley: ValleyIndex, replica: &Replica, store: &Store) -> bool {
+        let Some(committee) = self.list_committees().get(usize::from(valley)) else { return false };
+        let logs = &replica.get_directory().get_valleys().get_valley(valley).logs;
+        let is_publishing = |scope| self.is_publishing(scope, replica, store);
+        committee.is_validator()
+            || is_publishing(self.committees.find_own_scope(committee))
+                && (logs.iter().any(|&id| !committee.has_handed_over(id)) || is_publishing(Scope::Secondary))
+    }
+
     /// Returns whether the node takes no more entries of this log for now.
     pub fn is_log_closed(&self, id: ChargerId, replica: &Replica, evidence: &EvidenceStore) -> bool {
         let log = replica.get_log(id);
         let needed_length = log.get_blocking_set_length().max(log.get_ballot().get_backed());
-        if log.get_held() >= needed_length.max(log.get_checked()) + MAX_UNCHECKED_ENTRY_COUNT {
+        if log.get_held() >= needed_length.max(log.get_content().get_prefix().get_length()) + MAX_UNCHECKED_ENTRY_COUNT
+        {
             return true;
         }
         // Of a convicted log only what some member has backed can still become final, or be under a digest.

@@ -5,7 +5,7 @@ use cowbridge_protocol::{ChargerId, Side, Valley, ValleyIndex};
 
 use super::Round;
 use super::agreement::Batch;
-use crate::replica::{LANE_COUNT, LinkPredictor};
+use crate::replica::{LANE_COUNT, LinkPredictor, Log};
 
 /// An entry with its authorizations takes about 45 hashes.
 const ENTRIES_PER_STEP: u32 = 256;
@@ -14,6 +14,10 @@ const STRIPPED_ENTRIES_PER_STEP: u32 = 2_048;
 /// With fewer bytes of updates than this since the last commit, the next one is short, and a second pass would only
 /// cost time.
 const MIN_UNCOMMITTED_BYTES: u64 = 64 * 1_024;
+
+fn get_prefix_length(log: &Log) -> u32 {
+    log.get_content().get_prefix().get_length()
+}
 
 impl Round<'_> {
     /// See [`Node::verify_received_statements`](crate::Node::verify_received_statements).
@@ -37,13 +41,17 @@ impl Round<'_> {
         }
         let mut entry_count = 0;
         for (index, logs) in logs.chunks(LANE_COUNT).enumerate() {
-            if logs.iter().map(|&id| self.replica.get_log(id)).all(|log| log.get_checked() == log.get_held()) {
+            if logs.iter().map(|&id| self.replica.get_log(id)).all(|log| get_prefix_length(log) == log.get_held()) {
                 continue;
             }
-            let lengths = self.find_justified_lengths(Side::Accepted, &Batch { valley, index, logs });
+            let batch = Batch { valley, index, logs };
+            let mut lengths = self.find_justified_lengths(Side::Accepted, &batch);
+            if logs.iter().any(|&id| self.replica.get_log(id).get_accounts().is_none()) {
+                lengths = self.limit_to_confirmed_lengths(&batch, &lengths);
+            }
             self.replica.prefetch_unchecked_entries(logs, &lengths);
             for (&id, length) in logs.iter().zip(lengths) {
-                let end = self.replica.get_log(id).get_checked() + STRIPPED_ENTRIES_PER_STEP - entry_count;
+                let end = get_prefix_length(self.replica.get_log(id)) + STRIPPED_ENTRIES_PER_STEP - entry_count;
                 entry_count += self.precheck_log(id, length.min(end));
                 if entry_count >= STRIPPED_ENTRIES_PER_STEP {
                     return false;
@@ -53,17 +61,20 @@ impl Round<'_> {
         true
     }
 
-    /// Checks entries of log `id`, those below `acceptable_length` even without authorizations. Returns their number.
+    /// Checks entries of log `id`, those below `acceptable_length` even without authorizations. Of a log that is not
+    /// applied it decodes those, which must be final. Returns their number.
     fn precheck_log(&mut self, id: ChargerId, acceptable_length: u32) -> u32 {
         let log = self.replica.get_log(id);
         // For these the trusted length is known only after a comparison with the guard.
         let needs_guard =
             Side::ALL.into_iter().any(|side| log.is_detached(side)) || Some(id) == self.replica.get_own_log();
-        let checked_length = log.get_checked();
-        if !needs_guard {
-            self.replica.check_entries(id, log.get_ballot().get_backed().max(acceptable_length));
+        let old_length = get_prefix_length(log);
+        match log.get_accounts() {
+            _ if needs_guard => {}
+            Some(_) => _ = self.replica.check_entries(id, log.get_ballot().get_backed().max(acceptable_length)),
+            None => self.replica.decode_ahead(id, acceptable_length),
         }
-        self.replica.get_log(id).get_checked() - checked_length
+        get_prefix_length(self.replica.get_log(id)) - old_length
     }
 
     /// See [`Node::check_received_entries`](crate::Node::check_received_entries).
@@ -90,7 +101,10 @@ impl Round<'_> {
         let (replica, mut id, mut ids, mut entry_count) = (&*self.replica, first_log, Vec::new(), 0);
         while replica.has_log(id) && entry_count < ENTRIES_PER_STEP {
             let (log, valley) = (replica.get_log(id), replica.get_directory().get_valleys().find_valley(id));
-            if valley.is_some_and(|valley| replica.is_dirty(valley)) && log.get_checked() < log.get_held() {
+            if valley.is_some_and(|valley| replica.is_dirty(valley))
+                && log.get_accounts().is_some()
+                && log.get_checked() < log.get_held()
+            {
                 ids.push(id);
                 entry_count += log.get_chain().find_authorized_end(log.get_checked()) - log.get_checked();
             }

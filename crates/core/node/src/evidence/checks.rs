@@ -1,11 +1,14 @@
 //! Checks receipts and accusations against the replica.
 
-use cowbridge_ledger::{LogState, Rejection, Violation};
+use cowbridge_ledger::{LogState, Rejection, Violation, find_payment};
 use cowbridge_protocol::{ChargerId, Claim, Receipt, ReceiptTerms, Segment};
 use cowbridge_sync::ReceiptStatus;
 
 use crate::Replica;
-use crate::replica::Replayer;
+use crate::replica::{DecodingLimit, LogContent, Notices, Replayer};
+
+/// A replay of no more entries of a log that is not applied costs no part of a contact's replay count.
+const MAX_UNCOUNTED_REPLAY_LENGTH: u32 = 2_048;
 
 /// Compares what a charger has signed with the followed branch of its log.
 pub(crate) struct EvidenceChecker<'a> {
@@ -30,7 +33,7 @@ impl<'a> EvidenceChecker<'a> {
     }
 
     fn get_verified_status(&self, terms: &ReceiptTerms) -> ReceiptStatus {
-        match self.compare_receipt(terms, self.replica.get_checked_state(terms.charger)) {
+        match self.compare_receipt(terms, self.replica.get_log(terms.charger).get_content()) {
             Some(false) => ReceiptStatus::Disputed,
             Some(true) if terms.sequence < self.replica.get_final_length(terms.charger) => ReceiptStatus::Final,
             _ => ReceiptStatus::Pending,
@@ -44,26 +47,40 @@ impl<'a> EvidenceChecker<'a> {
         else {
             return false;
         };
-        let replayed = (log.get_checked() <= terms.sequence)
-            .then(|| self.replay_prefix(log.get_accounts().get_state().clone(), terms.sequence + 1))
-            .flatten();
-        self.compare_receipt(terms, Some(replayed.as_ref().unwrap_or(log.get_accounts().get_state()))) == Some(false)
+        let end = terms.sequence + 1;
+        let extended = match log.get_content() {
+            content if end <= content.get_prefix().get_length() => None,
+            LogContent::Applied(accounts) => {
+                let state = self.replay_prefix(accounts.get_state().clone(), end);
+                state.map(|state| LogContent::from_state(state, Notices::default()))
+            }
+            LogContent::Followed(followed) => {
+                let mut followed = followed.clone();
+                followed.decode_entries(self.replica, log.get_chain(), DecodingLimit::from_end(end));
+                Some(LogContent::Followed(followed))
+            }
+        };
+        self.compare_receipt(terms, extended.as_ref().unwrap_or(log.get_content())) == Some(false)
     }
 
-    /// Returns whether the followed branch has the entry and the payment in `terms`, or `None` if `state` has not
-    /// applied that entry.
-    fn compare_receipt(&self, terms: &ReceiptTerms, state: Option<&LogState>) -> Option<bool> {
+    /// Returns whether the followed branch has the entry and the payment in `terms`, or `None` if the prefix of `content`
+    /// lacks that entry or a page is damaged.
+    fn compare_receipt(&self, terms: &ReceiptTerms, content: &LogContent) -> Option<bool> {
         let segment = self.replica.read_segment(terms.charger, terms.sequence)?;
         if *segment.get_hash(terms.sequence + 1)? != terms.entry_hash {
             return Some(false);
         }
-        let state = state.filter(|state| terms.sequence < state.get_length())?;
-        let entry = self.replica.decode_entry(
-            &segment,
-            terms.sequence,
-            self.replica.get_entry_coding(state, terms.sequence),
-        )?;
-        Some(state.find_payment(&entry) == Some((terms.driver, terms.paid_wh, terms.advanced_wh)))
+        let prefix = Some(content.get_prefix()).filter(|prefix| terms.sequence < prefix.get_length())?;
+        let coding = self.replica.get_entry_coding(prefix.get_declarations(), terms.sequence);
+        let entry = self.replica.decode_entry(&segment, terms.sequence, coding)?;
+        let payment = match content {
+            LogContent::Applied(accounts) => accounts.get_state().find_payment(&entry),
+            LogContent::Followed(followed) => {
+                let totals = followed.read_driver(terms.driver, self.replica).ok()?;
+                find_payment(&entry, |index| totals.filter(|totals| totals.index == index).map(|_| terms.driver))
+            }
+        };
+        Some(payment == Some((terms.driver, terms.paid_wh, terms.advanced_wh)))
     }
 
     /// See [`Node::find_violation`](crate::Node::find_violation).
@@ -72,11 +89,12 @@ impl<'a> EvidenceChecker<'a> {
         let is_held = sequence < segment.get_end()
             && self.replica.holds_claim(id, &Claim { length: sequence, hash: *segment.get_hash(sequence)? });
         let log = self.replica.list_logs().get(id.to_index()).filter(|_| is_held)?;
-        let state = match log.get_checked() <= sequence {
-            true => log.get_accounts().get_state().clone(),
-            false => {
+        let state = match log.get_accounts() {
+            Some(accounts) if log.get_checked() <= sequence => accounts.get_state().clone(),
+            None if sequence <= MAX_UNCOUNTED_REPLAY_LENGTH => self.replica.find_replay_start(id),
+            _ => {
                 *replay_count = replay_count.checked_sub(1)?;
-                LogState::new(id)
+                self.replica.find_replay_start(id)
             }
         };
         let mut state = self.replay_prefix(state, sequence)?;

@@ -181,10 +181,9 @@ impl EvidenceStore {
     /// become final, and other chargers need those before it to confirm the accusation.
     pub fn find_useful_length(&self, id: ChargerId, replica: &Replica) -> u32 {
         let log = replica.get_log(id);
-        let is_invalid =
-            matches!(log.get_accounts().get_rejection(), Some(Rejection::Invalid(_))) && self.is_convicted(id);
+        let is_invalid = matches!(log.get_rejection(), Some(Rejection::Invalid(_))) && self.is_convicted(id);
         if is_invalid {
-            log.get_held().min(log.get_claimed_accepted().max(log.get_checked() + 1))
+            log.get_held().min(log.get_claimed_accepted().max(log.get_content().get_prefix().get_length() + 1))
         } else {
             log.get_held()
         }

@@ -5,6 +5,7 @@ use crate::replica::HORIZON_S;
 
 const LOW_TRAFFIC_INTERVAL_S: i64 = 2 * 3_600;
 
+#[derive(Default)]
 pub(super) struct ContactRate {
     last_time: Option<i64>,
     /// A moving average of the time between contacts.
@@ -17,7 +18,7 @@ impl ContactRate {
     pub fn new(replica: &Replica) -> Self {
         let get_entry_time = |id| {
             replica.get_directory().get_roster().start_time
-                + 60 * i64::from(replica.get_log(id).get_accounts().get_state().get_minute())
+                + 60 * i64::from(replica.get_log(id).get_content().get_prefix().get_minute())
         };
         Self { last_time: replica.get_own_log().map(get_entry_time), mean_interval_s: 0 }
     }

@@ -50,11 +50,10 @@ pub(crate) struct Offer<'a> {
 
 impl Gossip {
     pub fn open(replica: &Replica) -> Result<Self, StorageError> {
-        let taken_length = replica.get_own_log().map_or(0, |log| replica.get_log(log).get_accepted());
         Ok(Self {
             arrivals: Arrivals::default(),
-            contact_rate: ContactRate::new(replica),
-            taken_length,
+            contact_rate: ContactRate::default(),
+            taken_length: 0,
             own_cursor: None,
             contact_count: 0,
             shortfalls: Shortfalls::default(),
@@ -63,8 +62,18 @@ impl Gossip {
         })
     }
 
+    /// Starts from what the own log shows. It must follow the first run of the voting rules.
+    pub fn resume_own_log(&mut self, replica: &Replica) {
+        self.taken_length = replica.get_own_log().map_or(0, |log| replica.get_log(log).get_accepted());
+        self.contact_rate = ContactRate::new(replica);
+    }
+
     pub fn get_contact_count(&self) -> u64 {
         self.contact_count
+    }
+
+    pub fn is_low_traffic(&self) -> bool {
+        self.contact_rate.is_low()
     }
 
     pub fn count_contact(&mut self, time: i64) {

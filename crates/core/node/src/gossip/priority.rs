@@ -11,7 +11,7 @@ use crate::Replica;
 /// The valleys of `further_logs` fill the rest of the list.
 pub(super) fn list_priority_logs(replica: &Replica, further_logs: &[ChargerId]) -> Vec<ChargerId> {
     let Some(own_log) = replica.get_own_log() else { return Vec::new() };
-    let find_awaited_log = |id: ChargerId| match replica.get_log(id).get_accounts().get_rejection() {
+    let find_awaited_log = |id: ChargerId| match replica.get_log(id).get_rejection() {
         Some(&Rejection::Pending(Dependency::Transfer { log, .. })) if replica.has_log(log) => Some(log),
         _ => None,
     };
@@ -38,5 +38,5 @@ pub(super) fn can_defer_records(replica: &Replica) -> bool {
     replica
         .get_own_log()
         .map(|id| replica.get_log(id))
-        .is_some_and(|log| log.get_accounts().get_rejection().is_none() && !log.is_recovering())
+        .is_some_and(|log| log.get_rejection().is_none() && !log.is_recovering())
 }

@@ -137,7 +137,7 @@ impl ActivityTable {
             return false;
         }
         let minutes = [
-            (log_length > old_position.0).then(|| log.get_accounts().get_state().get_minute()),
+            (log_length > old_position.0).then(|| log.get_content().get_prefix().get_minute()),
             statement_minute.filter(|_| statement_minute > old_position.1),
         ];
         let start_time = replica.get_directory().get_roster().start_time;

@@ -12,7 +12,7 @@ use cowbridge_protocol::{
 use cowbridge_sync::{ReceiptStatus, StatementCache};
 
 use crate::evidence::EvidenceChecker;
-use crate::replica::{AccountEvictor, AccountReporter};
+use crate::replica::{AccountEvictor, AccountReporter, ReportPurpose};
 use crate::{
     AppliedEntry, ChargerActivity, FinalityStatus, Identity, Node, NodeError, Notice, PlanStatus, Replica, ScrubCursor,
     Statistics, Unavailable,
@@ -29,8 +29,20 @@ impl Node {
         known_transfers: &[EntryId],
         entry_budget: &mut u32,
     ) -> AccountRows {
+        self.describe_accounts_for(ReportPurpose::Wallet, driver, logs, known_transfers, entry_budget)
+    }
+
+    /// Like [`Self::describe_accounts`], for another `purpose` than a wallet's report.
+    pub fn describe_accounts_for(
+        &self,
+        purpose: ReportPurpose,
+        driver: DriverId,
+        logs: BTreeSet<ChargerId>,
+        known_transfers: &[EntryId],
+        entry_budget: &mut u32,
+    ) -> AccountRows {
         let reporter = AccountReporter::new(&self.replica);
-        let mut rows = reporter.describe_accounts(driver, logs, known_transfers, entry_budget);
+        let mut rows = reporter.describe_accounts(driver, logs, known_transfers, purpose, entry_budget);
         let stopped_rows = rows.iter_mut().filter(|(log, _)| !self.is_in_good_standing(**log));
         stopped_rows.for_each(|(&log, row)| reporter.mark_stopped(driver, log, row));
         rows
@@ -279,9 +291,11 @@ impl Node {
         if self.store.count_buffered_bytes() >= min_bytes { self.persist_own_log() } else { Ok(()) }
     }
 
-    /// From now on a commit only schedules a compaction, and the caller runs it with [`Self::run_compaction_step`].
+    /// From now on a commit only schedules compactions and conversions of valleys, and the caller runs them with
+    /// [`Self::run_compaction_step`] and [`Self::run_conversion_step`].
     pub fn defer_compaction(&mut self) {
         self.store.defer_compaction();
+        self.valley_selector.is_conversion_deferred = true;
     }
 
     /// Writes about `max_bytes` of the scheduled compaction, if there is one. Returns whether more steps remain.

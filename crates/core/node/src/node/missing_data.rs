@@ -20,7 +20,7 @@ impl Node {
         let describe_log = |id| {
             let log = self.replica.get_log(id);
             let missing_entry_count = self.get_offer().find_replicated_length(id).saturating_sub(log.get_held());
-            let missing_record = match log.get_accounts().get_rejection() {
+            let missing_record = match log.get_rejection() {
                 Some(&Rejection::Pending(Dependency::Record(number))) => Some(number),
                 _ => None,
             };

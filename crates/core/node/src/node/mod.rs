@@ -14,6 +14,7 @@ mod status;
 mod stop_requests;
 #[cfg(feature = "tamper")]
 mod tamper;
+mod valley_selection;
 mod void_requests;
 
 use cowbridge_fba::QuorumPolicy;
@@ -27,6 +28,8 @@ pub use self::missing_data::IncompleteLog;
 pub use self::outbox::{Durable, Outbox};
 use self::reporting::Reporting;
 pub use self::status::{LogStatus, MemberStatus, NodeStatus};
+pub use self::valley_selection::DEFAULT_MAX_APPLIED_LOG_COUNT;
+use self::valley_selection::ValleySelector;
 pub use self::void_requests::{RequestCutoff, VoidRequests};
 use crate::consensus::{Consensus, Round};
 use crate::evidence::EvidenceStore;
@@ -52,6 +55,7 @@ pub struct Node {
     monitor: FinalityMonitor,
     releases: ReleaseStore,
     reporting: Reporting,
+    valley_selector: ValleySelector,
 }
 
 impl Node {
@@ -71,7 +75,7 @@ impl Node {
         if let Some(enrolment) = &identity.enrolment {
             replica.apply_public_record(enrolment);
         }
-        let mut evidence = EvidenceStore::open(store.load_data(&mut replica)?, &replica)?;
+        let evidence = EvidenceStore::open(store.load_data(&mut replica)?, &replica)?;
         if identity.get_own_log().is_some() {
             replica.hold_installed_records();
             store.restore_cited_records(&mut replica);
@@ -79,29 +83,38 @@ impl Node {
         }
         replica.update_keyring(|keyring, directory| keyring.apply_changes(directory, &identity));
         store.open_revocation_guard(&replica)?;
-        let mut consensus = Consensus::open(policy, &mut replica)?;
+        let consensus = Consensus::open(policy, &mut replica)?;
         store.restore_ballots(&mut replica);
-        Round {
-            identity: &identity,
-            replica: &mut replica,
-            store: &mut store,
-            evidence: &mut evidence,
-            consensus: &mut consensus,
-        }
-        .run_voting_rules();
-        replica.mark_all_dirty();
         let (gossip, reporting) = (Gossip::open(&replica)?, Reporting::default());
         let monitor = FinalityMonitor::open(replica.get_data_disk())?;
         let releases = ReleaseStore::open(replica.get_data_disk());
-        Ok(Self { identity, replica, store, evidence, consensus, gossip, monitor, releases, reporting })
+        let valley_selector = ValleySelector::default();
+        let mut node = Self {
+            identity,
+            replica,
+            store,
+            evidence,
+            consensus,
+            gossip,
+            monitor,
+            releases,
+            reporting,
+            valley_selector,
+        };
+        node.select_valley_states(None);
+        node.begin_round().run_voting_rules();
+        node.replica.mark_all_dirty();
+        node.gossip.resume_own_log(&node.replica);
+        Ok(node)
     }
 
     /// Draws all conclusions from what has been received, makes them durable, and signs a statement if they changed.
     pub fn commit(&mut self, time: i64) -> Result<(), NodeError> {
         self.guard_keys();
         self.store.begin_commit(time)?;
+        self.begin_round().repair_damage();
+        self.update_valley_states(time);
         let mut round = self.begin_round();
-        round.repair_damage();
         round.run_voting_rules();
         let scopes = round.list_due_scopes(time);
         self.evidence.drop_matched_receipts(&self.replica);

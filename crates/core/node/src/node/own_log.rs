@@ -15,7 +15,7 @@ impl Node {
         if self.store.is_halted() {
             return Err(Unavailable::Halted);
         }
-        let state = self.replica.get_log(id).get_accounts().get_state();
+        let state = self.replica.get_log(id).expect_accounts().get_state();
         let is_complete = self.store.get_own_trusted_length(id, &self.replica) == Some(state.get_length());
         if is_complete { Ok(state) } else { Err(Unavailable::Recovering) }
     }
@@ -106,8 +106,10 @@ impl Node {
     pub(super) fn sign_entry(&mut self, id: ChargerId, plaintexts: [&[u8]; 2]) -> Claim {
         let keys = (
             &self.identity.secret_key,
-            self.replica
-                .get_entry_key(self.replica.get_log(id).get_accounts().get_state(), self.replica.get_held_length(id)),
+            self.replica.get_entry_key(
+                self.replica.get_log(id).expect_accounts().get_state(),
+                self.replica.get_held_length(id),
+            ),
         );
         let tip = self.replica.get_log(id).get_chain().get_tip();
         let segment = Segment::append_entry(self.replica.get_directory(), keys, id, tip, plaintexts);

@@ -5,10 +5,11 @@ use cowbridge_protocol::{ChargerId, Scope, Side};
 use serde::Serialize;
 
 use crate::replica::{Lanes, Log, combine_lanes};
-use crate::{Node, Statistics, Unavailable};
+use crate::{Node, Statistics, Unavailable, ValleyState};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct LogStatus {
+    pub state: ValleyState,
     pub held: u32,
     /// The held entries that are only on disk.
     pub archived: u32,
@@ -16,13 +17,13 @@ pub struct LogStatus {
     pub voted: u32,
     pub accepted: u32,
     pub finalized: u32,
-    /// The final entries whose citations have arrived.
+    /// The final entries whose citations have arrived. 0 unless the log is applied.
     pub applied: u32,
     /// Entries that a blocking set has accepted and that this node lacks.
     pub missing_count: u32,
     pub is_stopped: bool,
     pub is_recovering: bool,
-    /// The time of the last checked entry, by its origin's clock.
+    /// The time of the last checked or decoded entry, by its origin's clock.
     pub last_entry_time: Option<i64>,
     /// Why the next entry is not applied.
     pub rejection: Option<String>,
@@ -48,6 +49,8 @@ pub struct NodeStatus {
     pub final_entry_count: u64,
     /// See [`LogStatus::applied`].
     pub applied_entry_count: u64,
+    /// The final entries of applied logs that wait for something that they cite.
+    pub waiting_entry_count: u64,
     /// If this stays above 0, the node gets fewer windows than the updates need.
     pub missing_entry_count: u32,
     pub recovering_log_count: usize,
@@ -66,7 +69,9 @@ impl Node {
 
     pub fn get_log_status(&self, id: ChargerId) -> Option<LogStatus> {
         let log = self.replica.list_logs().get(id.to_index())?;
+        let prefix = log.get_content().get_prefix();
         Some(LogStatus {
+            state: self.replica.get_log_state(id),
             held: log.get_held(),
             archived: log.get_archived_length(),
             voted: log.get_length(Side::Echoed),
@@ -76,17 +81,15 @@ impl Node {
             missing_count: log.count_missing_entries(),
             is_stopped: log.get_ballot().is_stopped(),
             is_recovering: log.is_recovering(),
-            last_entry_time: (log.get_checked() > 0)
-                .then(|| self.convert_minute(log.get_accounts().get_state().get_minute())),
-            rejection: log.get_accounts().get_rejection().as_ref().map(ToString::to_string),
+            last_entry_time: (prefix.get_length() > 0).then(|| self.convert_minute(prefix.get_minute())),
+            rejection: log.get_rejection().as_ref().map(ToString::to_string),
         })
     }
 
     /// Returns the number of logs in good standing whose next entry has an operation of a later release.
     pub fn count_unreadable_logs(&self) -> usize {
         let logs = ChargerId::enumerate(self.replica.list_logs()).filter(|&(id, _)| self.is_in_good_standing(id));
-        logs.filter(|(_, log)| log.get_accounts().get_rejection() == Some(&Rejection::Pending(Dependency::Release)))
-            .count()
+        logs.filter(|(_, log)| log.get_rejection() == Some(&Rejection::Pending(Dependency::Release))).count()
     }
 
     pub fn get_status(&self) -> NodeStatus {
@@ -124,6 +127,7 @@ impl Node {
             held_entry_count: logs.iter().map(|log| u64::from(log.get_held())).sum(),
             final_entry_count: logs.iter().map(|log| u64::from(log.get_finalized())).sum(),
             applied_entry_count: logs.iter().map(|log| u64::from(log.get_applied())).sum(),
+            waiting_entry_count: logs.iter().map(|log| u64::from(log.get_finalized() - log.get_processed())).sum(),
             missing_entry_count: self.replica.count_lag_entries(),
             recovering_log_count: logs.iter().filter(|log| log.is_recovering()).count(),
             record_count: self.replica.get_held_records().iter().map(|run| (run.end - run.start) as u32).sum(),

@@ -59,7 +59,7 @@ impl Node {
     ) -> Result<Claim, NodeError> {
         let id = self.replica.get_own_log().ok_or(crate::Unavailable::NoLog)?;
         let entry = Entry { elapsed_minutes: 0, operations };
-        let state = self.replica.get_log(id).get_accounts().get_state();
+        let state = self.replica.get_log(id).expect_accounts().get_state();
         let format = state.get_format(self.replica.get_held_length(id));
         if state.get_length() == self.replica.get_held_length(id) {
             self.replica.apply_unchecked_entry(id, &entry);

@@ -7,6 +7,7 @@ use cowbridge_ledger::PageReference;
 use cowbridge_protocol::{ChargerId, LedgerFormat};
 use cowbridge_storage::StorageError;
 
+use super::LogContent;
 use super::archive::{Damage, Location};
 use crate::Replica;
 
@@ -74,14 +75,15 @@ impl<'a> AccountEvictor<'a> {
         }
     }
 
-    /// Evicts half of the resident accounts of each log from `first_log` on, until `max_bytes` are reached. Returns the
+    /// Evicts the older resident accounts of each log from `first_log` on, until `max_bytes` are reached. Returns the
     /// log to continue with. An error changes no state.
     pub fn evict_accounts(
         &mut self,
         first_log: ChargerId,
         max_bytes: usize,
     ) -> Result<Option<ChargerId>, StorageError> {
-        let (mut batch, mut states, own_log) = (self.replica.archive.begin_batch()?, Vec::new(), self.replica.own_log);
+        let (mut batch, own_log) = (self.replica.archive.begin_batch()?, self.replica.own_log);
+        let (mut states, mut tables) = (Vec::new(), Vec::new());
         let mut ids = ChargerId::range(first_log.0..self.replica.count_logs()).filter(|&id| Some(id) != own_log);
         // Release 0.4.0, to which the node may still fall back, would recompute every encrypted page.
         let cipher =
@@ -89,22 +91,32 @@ impl<'a> AccountEvictor<'a> {
         while batch.count_bytes() < max_bytes
             && let Some(id) = ids.next()
         {
-            let state = self.replica.logs[id].accounts.get_state();
-            if state.count_resident_accounts() > 0 {
-                states.push(state.evict_accounts(self.replica, |payload| {
-                    PageReference {
-                        location: batch
-                            .push_frame(cipher.map(|cipher| cipher.encrypt(payload)).as_deref().unwrap_or(payload))
-                            .to_bytes(),
-                        digest: compute_digest(payload),
-                    }
-                }));
+            let write_page = |payload: &[u8]| PageReference {
+                location: batch
+                    .push_frame(cipher.map(|cipher| cipher.encrypt(payload)).as_deref().unwrap_or(payload))
+                    .to_bytes(),
+                digest: compute_digest(payload),
+            };
+            match &self.replica.logs[id].content {
+                _ if self.replica.count_log_accounts(id) == 0 => {}
+                LogContent::Applied(accounts) => {
+                    states.push(accounts.get_state().evict_accounts(self.replica, write_page))
+                }
+                // The next commit repairs a damaged page.
+                LogContent::Followed(followed) => {
+                    tables.extend(followed.evict_accounts(self.replica, write_page).ok().map(|table| (id, table)));
+                }
             }
         }
         self.replica.archive.append_batch(batch)?;
         for state in states {
-            let id = state.get_log().to_index();
-            self.replica.logs[id].accounts.set_evicted_state(state);
+            let id = state.get_log();
+            self.replica.logs[id].expect_accounts_mut().set_evicted_state(state);
+        }
+        for (id, table) in tables {
+            if let LogContent::Followed(followed) = &mut self.replica.logs[id].content {
+                followed.set_evicted_table(table);
+            }
         }
         Ok(ids.next())
     }
@@ -113,8 +125,14 @@ impl<'a> AccountEvictor<'a> {
 impl Replica {
     /// Counts the accounts of other chargers' logs that take this node's memory.
     pub fn count_resident_accounts(&self) -> usize {
-        let states = self.logs.iter().map(|log| log.accounts.get_state());
-        states.filter(|state| Some(state.get_log()) != self.own_log).map(|state| state.count_resident_accounts()).sum()
+        self.list_log_ids().filter(|&id| Some(id) != self.own_log).map(|id| self.count_log_accounts(id)).sum()
+    }
+
+    pub(super) fn count_log_accounts(&self, id: ChargerId) -> usize {
+        match &self.logs[id].content {
+            LogContent::Applied(accounts) => accounts.get_state().count_resident_accounts(),
+            LogContent::Followed(followed) => followed.count_resident_accounts(self),
+        }
     }
 
     pub(crate) fn read_evicted_accounts(&self, log: ChargerId, page: PageReference) -> Option<Vec<u8>> {

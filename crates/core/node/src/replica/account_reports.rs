@@ -1,14 +1,15 @@
-//! Reads one driver's accounts and sessions from the checked prefixes of the logs.
+//! Reads one driver's accounts and sessions from the [prefixes](super::LogPrefix) of the logs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cowbridge_ledger::{Account, Citations, LogState, PostingKind, Transfer};
+use cowbridge_ledger::{Account, Citations, LogState, PostingKind, Transfer, find_payment};
 use cowbridge_protocol::{
     AccountRow, AccountRows, ChargerId, DriverId, Entry, EntryId, IncomingTransfer, Operation, OperationsReader,
     ReceiptTerms,
 };
 
-use super::{RecordLookup, Replayer};
+use super::followed_log::FollowedRow;
+use super::{LogContent, RecordLookup, Replayer};
 use crate::{AppliedEntry, Replica};
 
 /// A payment in a log, with its close.
@@ -39,6 +40,15 @@ impl SessionScan {
     pub fn is_complete(&self) -> bool {
         self.end <= self.start.sequence
     }
+}
+
+/// Who reads the rows of a report.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub enum ReportPurpose {
+    /// A wallet combines rows of several nodes, so each must be exact by itself. An unknown one is omitted.
+    Wallet,
+    /// The node sums its own rows, so a row may lack a transfer that the row of its source still contains.
+    Solvency,
 }
 
 /// Answers queries about one driver across all logs.
@@ -72,16 +82,40 @@ impl<'a> AccountReporter<'a> {
         })
     }
 
+    /// Returns `None` if the row is unknown.
+    fn describe_log(&self, driver: DriverId, log: ChargerId, purpose: ReportPurpose) -> Option<AccountRow> {
+        match &self.replica.logs.get(log.to_index())?.content {
+            LogContent::Applied(accounts) => self.describe_account(driver, accounts.get_state()),
+            LogContent::Followed(followed) => {
+                let FollowedRow { row, lacks_transfer } = followed.describe_account(driver, self.replica).ok()?;
+                (!lacks_transfer || purpose == ReportPurpose::Solvency).then_some(row)
+            }
+        }
+    }
+
+    /// Returns a function that maps the index of the driver's account in `log` to `driver`, and every other index to another
+    /// driver. A followed log would read a page for each of those.
+    fn create_driver_matcher(&self, driver: DriverId, log: ChargerId) -> Option<impl Fn(u32) -> Option<DriverId>> {
+        let account = match &self.replica.logs.get(log.to_index())?.content {
+            LogContent::Applied(accounts) => accounts.get_state().find_account(driver),
+            LogContent::Followed(followed) => followed.read_driver(driver, self.replica).ok()?.map(|it| it.index),
+        };
+        Some(move |index| Some(if Some(index) == account { driver } else { DriverId(!driver.0) }))
+    }
+
     /// Marks the `row` of `log` as stopped. A recall that is not final there will not reach the reserve: the office
     /// replaces its credit with the rest of the escrow.
     pub(crate) fn mark_stopped(&self, driver: DriverId, log: ChargerId, row: &mut AccountRow) {
         row.is_stopped = true;
-        let Some(state) = self.replica.get_checked_state(log).filter(|_| row.recalled_wh > 0) else { return };
-        let sequences = self.replica.get_final_length(log)..state.get_length();
+        let Some(get_driver) = (row.recalled_wh > 0).then(|| self.create_driver_matcher(driver, log)).flatten() else {
+            return;
+        };
+        let sequences =
+            self.replica.get_final_length(log)..self.replica.get_prefix(log).map_or(0, |it| it.get_length());
         for entry in sequences.filter_map(|sequence| self.replica.read_entry(log, sequence)) {
             for (index, operation) in entry.operations.iter().enumerate() {
                 if let Operation::Recall { account, amount_wh, .. } = *operation
-                    && state.find_driver(&entry, index, account) == Some(driver)
+                    && entry.find_driver(index, account, &get_driver) == Some(driver)
                 {
                     row.recalled_wh = row.recalled_wh.saturating_sub(amount_wh);
                     row.escrow_wh = row.escrow_wh.saturating_add(amount_wh);
@@ -90,18 +124,23 @@ impl<'a> AccountReporter<'a> {
         }
     }
 
-    /// Returns the logs in which the driver has an account or an opening balance. It scans the driver of every account.
+    /// Returns the logs in which the driver has an account or an opening balance. It scans the driver of every account, but
+    /// reads no page: an evicted account of a followed log holds no credit without a grant or an opening balance there.
     pub fn list_logs_with_account(&self, driver: DriverId) -> impl Iterator<Item = ChargerId> {
         self.replica.list_log_ids().filter(move |&log| {
-            self.replica.get_checked_state(log).is_some_and(|state| state.find_account(driver).is_some())
-                || self.replica.get_openings().find_opening(driver, log).is_some()
+            let has_account = match &self.replica.logs[log].content {
+                LogContent::Applied(accounts) => accounts.get_state().find_account(driver).is_some(),
+                LogContent::Followed(followed) => followed.has_resident_account(driver),
+            };
+            has_account || self.replica.get_openings().find_opening(driver, log).is_some()
         })
     }
 
-    /// Returns the logs in which the driver has an advance that is not repaid. It reads no account.
+    /// Returns the logs in which the driver has an advance that is not known to be repaid. It reads no account.
     pub fn list_logs_with_debt(&self, driver: DriverId) -> impl Iterator<Item = ChargerId> {
-        self.replica.list_log_ids().filter(move |&log| {
-            self.replica.get_checked_state(log).is_some_and(|state| state.get_advances().get_debt_wh(driver) > 0)
+        self.replica.list_log_ids().filter(move |&log| match &self.replica.logs[log].content {
+            LogContent::Applied(accounts) => accounts.get_state().get_advances().get_debt_wh(driver) > 0,
+            LogContent::Followed(followed) => followed.may_have_debt(driver),
         })
     }
 
@@ -111,9 +150,9 @@ impl<'a> AccountReporter<'a> {
     }
 
     pub fn begin_scan(&self, driver: DriverId, start: EntryId) -> Option<SessionScan> {
-        let state = self.replica.get_checked_state(start.log)?;
+        let prefix = self.replica.get_prefix(start.log)?;
         let (end, minute, returns_wh) =
-            (state.get_length(), state.get_minute(), vec![None; state.list_open_sessions().len()]);
+            (prefix.get_length(), prefix.get_minute(), vec![None; prefix.list_open_sessions().len()]);
         Some(SessionScan { driver, start, end, minute, returns_wh, sessions: Vec::new() })
     }
 
@@ -122,7 +161,7 @@ impl<'a> AccountReporter<'a> {
     pub fn continue_scan(&self, scan: SessionScan, entry_budget: &mut u32) -> Option<SessionScan> {
         let SessionScan { driver, start: EntryId { log, sequence }, mut end, mut minute, mut returns_wh, mut sessions } =
             scan;
-        let state = self.replica.get_checked_state(log)?;
+        let (prefix, get_driver) = (self.replica.get_prefix(log)?, self.create_driver_matcher(driver, log)?);
         let start = sequence.max(end.saturating_sub(*entry_budget));
         *entry_budget -= end.saturating_sub(start);
         let mut entry = Entry::default();
@@ -130,20 +169,14 @@ impl<'a> AccountReporter<'a> {
             let segment = self.replica.read_segment(log, end - 1)?;
             let mut reader = OperationsReader::new(&segment, start..end);
             for sequence in (segment.get_start().max(start)..end).rev() {
-                self.replica
-                    .directory
-                    .decode_entry(
-                        &mut entry,
-                        reader.decrypt_entry(sequence, self.replica.get_entry_key(state, sequence))?,
-                        state.get_format(sequence),
-                    )
-                    .ok()?;
+                let (format, key) = self.replica.get_entry_coding(prefix.get_declarations(), sequence);
+                self.replica.directory.decode_entry(&mut entry, reader.decrypt_entry(sequence, key)?, format).ok()?;
                 for operation in entry.operations.iter().rev() {
                     if let Operation::Close { session_index, returned_wh, .. } = *operation {
                         returns_wh.insert(session_index as usize, Some(returned_wh));
                     } else if operation.is_payment() {
                         let returned_wh = returns_wh.pop()?;
-                        let (payer, paid_wh, advanced_wh) = state.find_payment(&entry)?;
+                        let (payer, paid_wh, advanced_wh) = find_payment(&entry, &get_driver)?;
                         if payer == driver {
                             let (charger, entry_hash) = (log, *segment.get_hash(sequence + 1)?);
                             let terms = ReceiptTerms { charger, sequence, entry_hash, driver, paid_wh, advanced_wh };
@@ -170,13 +203,13 @@ impl<'a> AccountReporter<'a> {
         entry_budget: &mut u32,
     ) -> Option<AccountRow> {
         let log = self.replica.get_log(id);
-        let end = log.accounts.list_unchecked_transfers().iter().rfind(|notice| notice.driver == driver)?.sequence + 1;
+        let end = log.content.list_unchecked_transfers().iter().rfind(|notice| notice.driver == driver)?.sequence + 1;
         *entry_budget = entry_budget.checked_sub(end - log.get_checked())?;
-        let checked_row = self.describe_account(driver, log.accounts.get_state())?;
+        let checked_row = self.describe_account(driver, log.get_accounts()?.get_state())?;
         // Deposits are left out, because their grants may be missing.
         let mut outflow_wh = i64::from(checked_row.deposited_wh) - checked_row.compute_net_wh(0);
         let (mut state, mut later_transfers, mut is_exact) =
-            (log.accounts.get_state().clone().into_partial(), transfers.clone(), true);
+            (log.get_accounts()?.get_state().clone().into_partial(), transfers.clone(), true);
         let track_entry = |entry: AppliedEntry| {
             for posting in entry.postings.iter().filter(|posting| posting.driver == driver) {
                 outflow_wh += match posting.kind {
@@ -212,7 +245,7 @@ impl<'a> AccountReporter<'a> {
     fn list_early_transfers(&self, driver: DriverId, projected_rows: &AccountRows) -> Vec<(EntryId, Transfer)> {
         let logs = ChargerId::enumerate(&self.replica.logs).filter(|(id, _)| !projected_rows.contains_key(id));
         let notices =
-            logs.flat_map(|(id, log)| log.accounts.list_unchecked_transfers().iter().map(move |notice| (id, notice)));
+            logs.flat_map(|(id, log)| log.content.list_unchecked_transfers().iter().map(move |notice| (id, notice)));
         notices
             .filter_map(|(log, it)| {
                 Some((EntryId { log, sequence: it.sequence }, it.find_transfer(self.replica.own_log)?))
@@ -229,13 +262,14 @@ impl<'a> AccountReporter<'a> {
         driver: DriverId,
         mut logs: BTreeSet<ChargerId>,
         known_transfers: &[EntryId],
+        purpose: ReportPurpose,
         entry_budget: &mut u32,
     ) -> AccountRows {
         let mut transfers = BTreeMap::new();
         let candidates = ChargerId::enumerate(&self.replica.logs).filter(|(_, log)| {
-            log.accounts.get_notices().may_name_driver(driver) || !log.accounts.list_unchecked_transfers().is_empty()
+            log.content.get_notices().may_name_driver(driver) || !log.content.list_unchecked_transfers().is_empty()
         });
-        let notices = candidates.flat_map(|(id, log)| log.accounts.list_all_notices().map(move |notice| (id, notice)));
+        let notices = candidates.flat_map(|(id, log)| log.content.list_all_notices().map(move |notice| (id, notice)));
         for (log, notice) in notices.filter(|(_, notice)| notice.driver == driver) {
             let source = EntryId { log, sequence: notice.sequence };
             transfers.extend(notice.find_transfer(self.replica.own_log).map(|transfer| (source, transfer)));
@@ -243,10 +277,7 @@ impl<'a> AccountReporter<'a> {
         for &source in known_transfers {
             logs.insert(source.log);
             if !transfers.contains_key(&source)
-                && let Some(state) = self.replica.get_checked_state(source.log)
-                && source.sequence < state.get_length()
-                && let Some(entry) = self.replica.read_entry(source.log, source.sequence)
-                && let Some(transfer) = state.find_transfer(&entry).filter(|transfer| transfer.driver == driver)
+                && let Some(transfer) = self.replica.read_transfer(source).filter(|transfer| transfer.driver == driver)
             {
                 transfers.insert(source, transfer);
             }
@@ -257,7 +288,7 @@ impl<'a> AccountReporter<'a> {
         let early_transfers = self.list_early_transfers(driver, &projected_rows);
         transfers.extend(early_transfers.iter().copied());
         logs.extend(transfers.iter().flat_map(|(source, transfer)| [source.log, transfer.destination]));
-        let describe_log = |log| Some((log, self.describe_account(driver, self.replica.get_checked_state(log)?)?));
+        let describe_log = |log| Some((log, self.describe_log(driver, log, purpose)?));
         let mut rows = AccountRows::from_iter(logs.into_iter().filter_map(describe_log));
         rows.extend(projected_rows);
         for (source, Transfer { destination, amount_wh, .. }) in transfers {

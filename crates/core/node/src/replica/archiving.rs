@@ -94,7 +94,7 @@ impl<'a> Archiver<'a> {
             let end = claimed_accepted_length
                 .saturating_sub(CLAIMED_MEMORY_ENTRY_COUNT)
                 .min(log.get_held())
-                .max(log.get_applied());
+                .max(log.get_processed());
             let blocks = &segments[..segments.partition_point(|segment| segment.get_end() < end)];
             let Some(last) = blocks.last() else { continue };
             let mut archived = log.entries.get_archived().clone();

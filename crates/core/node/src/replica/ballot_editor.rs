@@ -47,20 +47,20 @@ impl<'a> BallotEditor<'a> {
         self.log.votes.detached_claims[side as usize] = Some(fingerprint);
     }
 
-    /// Accepts the checked prefix of a newly followed branch, which leaves the previous one after `common_length`.
+    /// Accepts the decoded prefix of a newly followed branch, which leaves the previous one after `common_length`.
     pub fn accept_new_branch(self, common_length: u32) {
         let log = &mut *self.log;
-        let (checked, old_accepted_length) = (log.get_checked(), log.votes.ballot.get_accepted());
+        let (decoded, old_accepted_length) = (log.get_decoded(), log.votes.ballot.get_accepted());
         // A detached claim may be for this branch, so it is not cut back.
         let followed_sides = Vec::from_iter(Side::TENTATIVE.into_iter().filter(|&side| !log.is_detached(side)));
-        log.votes.ballot.switch_branch(common_length, checked, followed_sides);
+        log.votes.ballot.switch_branch(common_length, decoded, followed_sides);
         self.release_superseded_claims(old_accepted_length);
     }
 
     #[inline]
     fn release_superseded_claims(self, old_accepted_length: u32) {
-        let Self { id, log: Log { accounts, votes, .. }, directory } = self;
-        let list_switches = || select_terms(accounts.list_plan_switches(), directory.get_first_plan(id)).switches;
+        let Self { id, log: Log { content, votes, .. }, directory } = self;
+        let list_switches = || select_terms(content.list_plan_switches(), directory.get_first_plan(id)).switches;
         votes.release_superseded_claims(old_accepted_length, list_switches);
     }
 

@@ -40,7 +40,8 @@ impl<'a> LinkPredictor<'a> {
     pub fn precompute_links(&mut self, ids: &[ChargerId], entry_count: u32) {
         let (mut rewinds, mut entries_left) = (Vec::new(), entry_count);
         // A log that has stopped at an entry is likely to stop again, before the later ones.
-        for log in ids.iter().map(|&id| self.replica.get_log(id)).filter(|log| log.accounts.get_rejection().is_none()) {
+        let logs = ids.iter().map(|&id| self.replica.get_log(id));
+        for log in logs.filter(|log| log.get_accounts().is_some() && log.get_rejection().is_none()) {
             let end = log.get_chain().find_authorized_end(log.get_checked()).min(log.get_checked() + entries_left);
             entries_left -= end - log.get_checked();
             self.predict_rewinds(log, end, &mut rewinds);
@@ -50,7 +51,7 @@ impl<'a> LinkPredictor<'a> {
 
     fn predict_rewinds(&self, log: &Log, end: u32, rewinds: &mut Vec<LinkRewind>) {
         let (first_index, mut entry, mut buffer) = (rewinds.len(), Entry::default(), [0; MAX_ENTRY_BYTES]);
-        let state = log.accounts.get_state();
+        let state = log.expect_accounts().get_state();
         let key = self.replica.get_entry_key(state, log.get_checked());
         let mut predict_rewind = |sequence, earlier_rewinds: &[LinkRewind]| {
             let segment =

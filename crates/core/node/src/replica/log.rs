@@ -5,6 +5,7 @@ use cowbridge_ledger::{Chain, Dependency, Rejection};
 use cowbridge_protocol::ChargerId;
 
 use super::log_accounts::LogAccounts;
+use super::log_content::LogContent;
 use super::log_entries::LogEntries;
 use super::log_votes::LogVotes;
 use crate::identity::Fingerprint;
@@ -13,7 +14,7 @@ use crate::identity::Fingerprint;
 /// [`Self::get_accounts`].
 pub(crate) struct Log {
     pub(super) entries: LogEntries,
-    pub(super) accounts: LogAccounts,
+    pub(super) content: LogContent,
     pub(super) votes: LogVotes,
 }
 
@@ -25,7 +26,11 @@ pub(super) fn select_terms(switches: &[PlanSwitch], first_plan: PlanId) -> Terms
 
 impl Log {
     pub(super) fn new(id: ChargerId) -> Self {
-        Self { entries: LogEntries::default(), accounts: LogAccounts::new(id), votes: LogVotes::default() }
+        Self {
+            entries: LogEntries::default(),
+            content: LogContent::Applied(LogAccounts::new(id)),
+            votes: LogVotes::default(),
+        }
     }
 
     #[inline]
@@ -34,8 +39,32 @@ impl Log {
     }
 
     #[inline]
-    pub fn get_accounts(&self) -> &LogAccounts {
-        &self.accounts
+    pub fn get_content(&self) -> &LogContent {
+        &self.content
+    }
+
+    /// Returns `None` unless the log is applied.
+    #[inline]
+    pub fn get_accounts(&self) -> Option<&LogAccounts> {
+        if let LogContent::Applied(accounts) = &self.content { Some(accounts) } else { None }
+    }
+
+    /// For a log that is known to be applied, as the own one always is.
+    #[track_caller]
+    pub fn expect_accounts(&self) -> &LogAccounts {
+        self.get_accounts().expect("the log is applied")
+    }
+
+    #[track_caller]
+    pub(super) fn expect_accounts_mut(&mut self) -> &mut LogAccounts {
+        let LogContent::Applied(accounts) = &mut self.content else { panic!("the log is not applied") };
+        accounts
+    }
+
+    /// Returns why the next entry is not applied, or in another state not decoded.
+    #[inline]
+    pub fn get_rejection(&self) -> Option<&Rejection> {
+        self.content.get_rejection()
     }
 
     #[inline]
@@ -63,7 +92,7 @@ impl Log {
 
     /// Panics unless the prefixes nest. No input can break this.
     pub fn assert_invariants(&self) {
-        let (id, held, archived) = (self.accounts.get_state().get_log(), self.get_held(), self.get_archived_length());
+        let (id, held, archived) = (self.content.get_prefix().get_log(), self.get_held(), self.get_archived_length());
         let (checked, decoded) = (self.get_checked(), self.get_decoded());
         assert_eq!(held, self.get_chain().get_end(), "log={id}: held is not the end of the chain");
         assert!(archived <= held, "log={id}: archived={archived} exceeds held={held}");
@@ -74,20 +103,22 @@ impl Log {
         }
     }
 
+    /// Returns 0 unless the log is applied.
+    #[inline]
     pub fn get_checked(&self) -> u32 {
-        self.accounts.get_state().get_length()
+        self.get_accounts().map_or(0, |accounts| accounts.get_state().get_length())
     }
 
-    /// Returns the length of the prefix whose switch entries are known. Beyond the checked prefix it is final.
+    /// Returns the length of the prefix whose switch entries are known. What the node has not checked of it is final.
     #[inline]
     pub fn get_decoded(&self) -> u32 {
-        self.accounts.get_decoded_length()
+        self.content.get_decoded_length()
     }
 
     /// Returns the switch entries of the decoded prefix.
     #[inline]
     pub fn list_plan_switches(&self) -> &[PlanSwitch] {
-        self.accounts.list_plan_switches()
+        self.content.list_plan_switches()
     }
 
     #[inline]
@@ -136,6 +167,11 @@ impl Log {
         self.get_finalized().min(self.get_checked())
     }
 
+    /// Returns the length of the final prefix, as far as it is applied if the log is.
+    pub fn get_processed(&self) -> u32 {
+        self.get_finalized().min(self.content.get_prefix().get_length())
+    }
+
     pub fn is_recovering(&self) -> bool {
         self.get_finalized() < self.votes.ballot.get_finalized() || self.is_detached(Side::Accepted)
     }
@@ -151,9 +187,9 @@ impl Log {
 
     /// Counts the claimed entries that are missing, or that wait for a missing record.
     pub fn count_lagging_entries(&self) -> u32 {
-        match self.accounts.get_rejection() {
+        match self.get_rejection() {
             Some(Rejection::Pending(Dependency::Record(_))) => {
-                self.get_claimed_accepted().saturating_sub(self.get_checked())
+                self.get_claimed_accepted().saturating_sub(self.content.get_prefix().get_length())
             }
             _ => self.count_missing_entries(),
         }

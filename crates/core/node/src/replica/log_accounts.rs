@@ -1,9 +1,9 @@
-//! What the entries of one log mean: the accounts after its checked prefix, and what is decoded beyond that.
+//! What the entries of an applied log mean: the accounts after its checked prefix, and what is decoded beyond that.
 
-use cowbridge_fba::PlanSwitch;
 use cowbridge_ledger::{LogState, Rejection};
-use cowbridge_protocol::{ChargerId, KeyId};
+use cowbridge_protocol::ChargerId;
 
+use super::decoder::Decoder;
 use super::lookahead::Lookahead;
 use super::{Notice, Notices};
 
@@ -49,24 +49,10 @@ impl LogAccounts {
         lookahead.map_or(&[], |lookahead| lookahead.list_incoming_transfers(self.state.get_length()))
     }
 
-    pub fn list_all_notices(&self) -> impl Iterator<Item = Notice> {
-        self.notices.list_all().chain(self.list_unchecked_transfers().iter().cloned())
-    }
-
+    /// Returns the decoder, if the decoded prefix is longer than the checked one.
     #[inline]
-    pub(super) fn get_decoded_length(&self) -> u32 {
-        self.lookahead.as_ref().map_or(self.state.get_length(), |lookahead| lookahead.get_length())
-    }
-
-    /// Returns the key that the decoded prefix has last selected.
-    pub(super) fn get_selected_key(&self) -> Option<KeyId> {
-        self.lookahead.as_ref().map_or(self.state.get_key_id(u32::MAX), |lookahead| lookahead.get_key_id())
-    }
-
-    /// Returns the switch entries of the decoded prefix.
-    #[inline]
-    pub(super) fn list_plan_switches(&self) -> &[PlanSwitch] {
-        self.lookahead.as_ref().map_or(self.state.list_plan_switches(), |lookahead| lookahead.list_plan_switches())
+    pub(super) fn find_decoder(&self) -> Option<&Decoder> {
+        self.lookahead.as_ref().map(|lookahead| lookahead.get_decoder())
     }
 
     /// Moves the checked prefix out, so that applying entries to it can read the other logs. No entry cites its own log,
@@ -78,7 +64,7 @@ impl LogAccounts {
 
     /// `state` and `notices` continue the taken ones.
     pub(super) fn restore_checked_prefix(&mut self, state: LogState, notices: Notices) {
-        self.lookahead.take_if(|lookahead| lookahead.get_length() <= state.get_length());
+        self.lookahead.take_if(|lookahead| lookahead.get_decoder().get_length() <= state.get_length());
         (self.state, self.notices) = (state, notices);
     }
 
@@ -97,13 +83,8 @@ impl LogAccounts {
         self.state = state;
     }
 
-    /// Moves the notices out, so that changing them can read every state. [`Self::restore_notices`] must follow.
-    pub(super) fn take_notices(&mut self) -> Notices {
-        std::mem::take(&mut self.notices)
-    }
-
-    pub(super) fn restore_notices(&mut self, notices: Notices) {
-        self.notices = notices;
+    pub(super) fn get_notices_mut(&mut self) -> &mut Notices {
+        &mut self.notices
     }
 
     /// Returns the decoder at the end of the decoded prefix. [`Self::restore_lookahead`] must follow.
@@ -112,6 +93,6 @@ impl LogAccounts {
     }
 
     pub(super) fn restore_lookahead(&mut self, lookahead: Box<Lookahead>) {
-        self.lookahead = (lookahead.get_length() > self.state.get_length()).then_some(lookahead);
+        self.lookahead = (lookahead.get_decoder().get_length() > self.state.get_length()).then_some(lookahead);
     }
 }

@@ -6,17 +6,21 @@
 
 mod account_eviction;
 mod account_reports;
+mod account_totals;
 mod allowances;
 mod archive;
 mod archive_index;
 mod archiving;
 mod ballot_editor;
 mod certified_heads;
+mod decoder;
+mod followed_log;
 mod keyring;
 mod lanes;
 mod link_prediction;
 mod log;
 mod log_accounts;
+mod log_content;
 mod log_entries;
 mod log_votes;
 mod lookahead;
@@ -25,37 +29,45 @@ mod out_of_order;
 mod records;
 mod scrub;
 mod store_cipher;
+mod transfers;
 mod validation;
+mod valley_states;
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cowbridge_fba::{PlanId, Terms};
-use cowbridge_ledger::{Chain, ChainAccess, Citations, LogState, PageReference, Transfer, prefetch_chains};
+use cowbridge_ledger::{
+    Chain, ChainAccess, Citations, Declarations, LogState, PageReference, Transfer, prefetch_chains,
+};
 use cowbridge_protocol::{
-    BLOCK_LENGTH, ChannelLink, ChargerId, Claim, Directory, Entry, Hash, KeyId, LedgerFormat, LedgerKey, LedgerKeys,
-    LinkBatch, LinkRewind, MAX_ENTRY_BYTES, MAX_SECTION_LOG_COUNT, Openings, PrivateRecord, PublicRecord, Record,
-    RecordNumber, Segment, SegmentReader, Stream, ValleyIndex, WireSegment,
+    BLOCK_LENGTH, ChannelLink, ChargerId, Claim, Directory, Entry, EntryId, Hash, KeyId, LedgerFormat, LedgerKey,
+    LedgerKeys, LinkBatch, LinkRewind, MAX_ENTRY_BYTES, MAX_SECTION_LOG_COUNT, Openings, PrivateRecord, PublicRecord,
+    Record, RecordNumber, Segment, SegmentReader, Stream, ValleyIndex, WireSegment,
 };
 use cowbridge_storage::Disk;
 
 use self::account_eviction::AccountBudget;
 pub(crate) use self::account_eviction::AccountEvictor;
 pub use self::account_eviction::DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT;
-pub use self::account_reports::{AccountReporter, PastSession, SessionScan};
+pub use self::account_reports::{AccountReporter, PastSession, ReportPurpose, SessionScan};
 pub use self::allowances::RecordLookup;
 pub use self::archive::ARCHIVE_FILE;
 use self::archive::Archive;
 pub(crate) use self::archive::Damage;
 pub(crate) use self::archiving::{ArchiveUpdate, ArchivedBlocks, Archiver, encode_chain};
 pub(crate) use self::ballot_editor::BallotEditor;
+pub(crate) use self::decoder::DecodingLimit;
+pub(crate) use self::followed_log::FollowedLog;
 pub(crate) use self::keyring::KeyGuard;
 use self::keyring::Keyring;
 pub(crate) use self::lanes::{LANE_COUNT, Lanes, combine_lanes, exceeds_anywhere, keep_lengths_above};
 pub(crate) use self::link_prediction::LinkPredictor;
 pub(crate) use self::log::Log;
 use self::log_accounts::LogAccounts;
+pub(crate) use self::log_content::LogContent;
+pub use self::log_content::LogPrefix;
 use self::log_entries::LogEntries;
 pub(crate) use self::notices::Notices;
 pub use self::notices::{Notice, NoticeKind};
@@ -66,6 +78,8 @@ pub use self::scrub::ScrubCursor;
 pub(crate) use self::store_cipher::StoreCipher;
 pub use self::validation::AppliedEntry;
 pub(crate) use self::validation::Replayer;
+pub use self::valley_states::ValleyState;
+use self::valley_states::ValleyStates;
 use crate::Identity;
 
 /// What the genesis file says. Cheap to clone.
@@ -90,6 +104,7 @@ pub struct Replica {
     precomputed_links: LinkBatch,
     /// Per valley: something has changed since it was last tallied.
     dirty_valleys: Vec<bool>,
+    valley_states: ValleyStates,
 }
 
 impl Replica {
@@ -112,6 +127,7 @@ impl Replica {
             out_of_order_blocks: OutOfOrderBlocks::default(),
             precomputed_links: LinkBatch::default(),
             dirty_valleys: Vec::new(),
+            valley_states: ValleyStates::default(),
         }
     }
 
@@ -156,7 +172,7 @@ impl Replica {
 
     /// Returns the key that the decoded prefix of `log` has last selected.
     pub fn get_selected_key(&self, log: ChargerId) -> Option<KeyId> {
-        self.logs.get(log.to_index())?.accounts.get_selected_key()
+        self.logs.get(log.to_index())?.content.get_selected_key()
     }
 
     pub(crate) fn update_keyring<T>(&mut self, update: impl FnOnce(&mut Keyring, &Directory) -> T) -> T {
@@ -166,13 +182,14 @@ impl Replica {
     /// Returns the key of the entry at `sequence`, which is at most the length of a `state` that this node has computed.
     #[inline]
     pub fn get_entry_key(&self, state: &LogState, sequence: u32) -> &LedgerKey {
-        self.get_ledger_keys()
-            .find_key(state.get_key_id(sequence))
-            .expect("a state selects only keys that the node holds")
+        self.get_entry_coding(state.get_declarations(), sequence).1
     }
 
-    pub(crate) fn get_entry_coding(&self, state: &LogState, sequence: u32) -> (LedgerFormat, &LedgerKey) {
-        (state.get_format(sequence), self.get_entry_key(state, sequence))
+    /// Like [`Self::get_entry_key`], with the entry's format.
+    #[inline]
+    pub(crate) fn get_entry_coding(&self, declarations: &Declarations, sequence: u32) -> (LedgerFormat, &LedgerKey) {
+        let key = self.get_ledger_keys().find_key(declarations.get_key_id(sequence));
+        (declarations.get_format(sequence), key.expect("a prefix selects only keys that the node holds"))
     }
 
     pub fn count_logs(&self) -> u32 {
@@ -195,13 +212,19 @@ impl Replica {
         self.logs.get(log.to_index()).map_or(0, Log::get_finalized)
     }
 
-    /// Returns how many final entries of `log` are applied to its accounts. The others wait for something that they cite.
+    /// Returns how many final entries of `log` are applied to its accounts. The others wait for something that they cite,
+    /// or lie in a valley that the node does not apply.
     pub fn get_applied_length(&self, log: ChargerId) -> u32 {
         self.logs.get(log.to_index()).map_or(0, Log::get_applied)
     }
 
-    pub fn get_applied_claim(&self, log: ChargerId) -> Option<Claim> {
-        self.get_claim(log, self.get_applied_length(log))
+    /// Returns the applied length of an applied `log`, and the final length of any other.
+    pub fn get_processed_length(&self, log: ChargerId) -> u32 {
+        self.logs.get(log.to_index()).map_or(0, Log::get_processed)
+    }
+
+    pub fn get_processed_claim(&self, log: ChargerId) -> Option<Claim> {
+        self.get_claim(log, self.get_processed_length(log))
     }
 
     /// Returns the final prefix of `log`.
@@ -209,16 +232,22 @@ impl Replica {
         self.get_claim(log, self.get_final_length(log))
     }
 
-    /// Returns the state after the checked prefix of `log`, which may be longer or shorter than the final one.
+    /// Returns the state after the checked prefix of `log`, which may be longer or shorter than the final one. Returns
+    /// `None` unless `log` is applied.
     pub fn get_checked_state(&self, log: ChargerId) -> Option<&LogState> {
-        self.logs.get(log.to_index()).map(|log| log.accounts.get_state())
+        Some(self.logs.get(log.to_index())?.get_accounts()?.get_state())
+    }
+
+    #[inline]
+    pub fn get_prefix(&self, log: ChargerId) -> Option<LogPrefix<'_>> {
+        self.logs.get(log.to_index()).map(|log| log.content.get_prefix())
     }
 
     /// Returns what other logs ask of this node's charger, with the log of each, in the order of each log.
     /// Foreign transfers are left out.
     pub fn list_notices(&self) -> impl Iterator<Item = (ChargerId, &Notice)> {
-        ChargerId::enumerate(&self.logs).flat_map(|(id, Log { accounts, .. })| {
-            accounts.get_notices().own.iter().chain(accounts.list_unchecked_transfers()).map(move |notice| (id, notice))
+        ChargerId::enumerate(&self.logs).flat_map(|(id, Log { content, .. })| {
+            content.get_notices().own.iter().chain(content.list_unchecked_transfers()).map(move |notice| (id, notice))
         })
     }
 
@@ -226,10 +255,10 @@ impl Replica {
     pub(crate) fn retain_notices(&mut self, mut is_needed: impl FnMut(&LogState, ChargerId, &Notice) -> bool) {
         let Some(own_log) = self.own_log else { return };
         for id in self.list_log_ids() {
-            if !self.logs[id].accounts.get_notices().own.is_empty() {
-                let mut notices = self.logs[id].accounts.take_notices();
-                notices.own.retain(|notice| is_needed(self.logs[own_log].accounts.get_state(), id, notice));
-                self.logs[id].accounts.restore_notices(notices);
+            if !self.logs[id].content.get_notices().own.is_empty() {
+                let mut notices = std::mem::take(self.logs[id].content.get_notices_mut());
+                notices.own.retain(|notice| is_needed(self.logs[own_log].expect_accounts().get_state(), id, notice));
+                *self.logs[id].content.get_notices_mut() = notices;
             }
         }
     }
@@ -379,8 +408,9 @@ impl Replica {
 
     /// Returns the format and the key of a held entry. An unchecked entry before it may select others.
     pub(crate) fn find_entry_coding(&self, log: ChargerId, sequence: u32) -> Option<(LedgerFormat, &LedgerKey)> {
-        let state = self.get_log(log).accounts.get_state();
-        let ((mut format, mut key), mut length) = (self.get_entry_coding(state, sequence), state.get_length());
+        let prefix = self.get_prefix(log)?;
+        let ((mut format, mut key), mut length) =
+            (self.get_entry_coding(prefix.get_declarations(), sequence), prefix.get_length());
         for segment in self.read_segments(log, length, sequence) {
             while length < sequence.min(segment.get_end()) {
                 let entry = self.decode_entry(&segment, length, (format, key))?;
@@ -484,31 +514,35 @@ impl Replica {
 
     /// Repairs a damaged page: the state is computed again from the log's entries, with no help from phones.
     pub(crate) fn discard_state(&mut self, id: ChargerId) {
-        self.logs[id].accounts = LogAccounts::new(id);
+        self.logs[id].content = self.logs[id].content.create_empty();
+        self.valley_states.discard_replay(id);
         self.mark_dirty(id);
     }
 
-    /// Follows another branch of a log. `state` and `notices` are those of a prefix of `chain`.
-    pub(crate) fn replace_branch(&mut self, chain: Chain, state: LogState, notices: Notices) {
-        let (id, checked, held) = (state.get_log(), state.get_length(), chain.get_end());
-        assert!(checked <= held, "log={id}: checked={checked} exceeds held={held} of the new branch");
+    /// Follows another branch of a log. `content` is that of a prefix of `chain`.
+    pub(crate) fn replace_branch(&mut self, chain: Chain, content: LogContent) {
+        let (id, length, held) = (content.get_prefix().get_log(), content.get_decoded_length(), chain.get_end());
+        assert!(length <= held, "log={id}: length={length} exceeds held={held} of the new branch");
         let log = &mut self.logs[id];
         log.entries.replace_chain(chain);
-        log.accounts = LogAccounts::from_state(state, notices);
+        log.content = content;
+        self.valley_states.discard_replay(id);
     }
 
     /// Installs what a snapshot has of log `id`, apart from its segments.
-    pub(crate) fn restore_log(&mut self, id: ChargerId, archived: ArchivedBlocks, state: LogState, notices: Notices) {
+    pub(crate) fn restore_log(&mut self, id: ChargerId, archived: ArchivedBlocks, content: LogContent) {
         let log = &mut self.logs[id];
         assert_eq!(log.get_held(), 0, "log={id}: a snapshot is loaded before any segment");
-        (log.entries, log.accounts) = (LogEntries::from_archived(archived), LogAccounts::from_state(state, notices));
+        (log.entries, log.content) = (LogEntries::from_archived(archived), content);
     }
 
     /// Empties log `id`. The caller must restore its ballot.
     pub(crate) fn clear_log(&mut self, id: ChargerId) {
         // Phones bring final entries stripped, and the node takes those only below the claimed accepted length.
         let log = &mut self.logs[id];
-        log.votes.claimed_accepted_length = std::mem::replace(log, Log::new(id)).votes.claimed_accepted_length;
+        let empty_log = Log { content: log.content.create_empty(), ..Log::new(id) };
+        log.votes.claimed_accepted_length = std::mem::replace(log, empty_log).votes.claimed_accepted_length;
+        self.valley_states.discard_replay(id);
         self.mark_dirty(id);
     }
 }
@@ -547,11 +581,6 @@ impl Citations for Replica {
     }
 
     fn get_final_transfer(&self, source: ChargerId, sequence: u32) -> Option<Transfer> {
-        let log = self.logs.get(source.to_index()).filter(|log| sequence < log.get_finalized())?;
-        // A notice spares reading the entry, which may be archived.
-        let notices = log.accounts.list_all_notices();
-        let read_transfer = || log.accounts.get_state().find_transfer(&self.read_entry(source, sequence)?);
-        (notices.filter(|notice| notice.sequence == sequence).find_map(|notice| notice.find_transfer(self.own_log)))
-            .or_else(|| (sequence < log.get_checked()).then(read_transfer)?)
+        self.read_final_transfer(EntryId { log: source, sequence })
     }
 }

@@ -2,7 +2,9 @@
 
 use std::borrow::Cow;
 
-use cowbridge_ledger::{Authorizations, Chain, ChainAccess, Dependency, LogState, Posting, PostingKind, Rejection};
+use cowbridge_ledger::{
+    Authorizations, Chain, ChainAccess, Dependency, LogState, Posting, PostingKind, Rejection, Transfer,
+};
 use cowbridge_protocol::{
     ChargerId, Entry, EntryId, Hash, MAX_ENTRY_BYTES, OperationsReader, Segment, Stream, prefetch_slice,
 };
@@ -120,25 +122,23 @@ impl<'a> Replayer<'a> {
 }
 
 impl Replica {
-    /// Replays a log from `state` up to [its applied length](Self::get_applied_length). Start with `LogState::new(log)` to
-    /// read the whole log. Returns whether it reached that length; if not, the archive is damaged.
+    /// Replays a log from `state` up to [its processed length](Self::get_processed_length). Start with `LogState::new(log)` to
+    /// read the whole log. Returns whether it reached that length; if not, the archive is damaged, or the log
+    /// is not applied and cites something that the node lacks.
     pub fn replay_final_entries(&self, state: &mut LogState, visit: impl FnMut(AppliedEntry)) -> bool {
         let Some(log) = self.logs.get(state.get_log().to_index()) else { return true };
-        let length = log.get_applied();
+        let length = log.get_processed();
         Replayer::new(self).advance_state(state, log.get_chain(), (length, length), visit).is_ok()
             && state.get_length() >= length
     }
 
     /// Returns whether the record, key or transfer that log `id` waits for has arrived, or `None` if it waits for none.
     fn has_awaited_citation(&self, id: ChargerId) -> Option<bool> {
-        match self.logs[id].accounts.get_rejection() {
+        match self.logs[id].get_rejection() {
             Some(&Rejection::Pending(Dependency::Key(key_id))) => Some(self.get_ledger_keys().has_key(key_id)),
             Some(&Rejection::Pending(Dependency::Record(number))) => Some(self.records.held.contains(&number)),
-            Some(&Rejection::Pending(Dependency::Transfer { log, sequence })) if Some(id) == self.own_log => {
-                Some(sequence < self.get_final_length(log))
-            }
             Some(&Rejection::Pending(Dependency::Transfer { log, sequence })) => {
-                Some(sequence < self.get_applied_length(log))
+                Some(self.has_final_transfer_source(EntryId { log, sequence }, id))
             }
             _ => None,
         }
@@ -154,28 +154,32 @@ impl Replica {
 
     /// Starts to load what [`Self::check_entries`] reads first, in those logs `ids` that it will extend to `ends`.
     pub(crate) fn prefetch_unchecked_entries(&self, ids: &[ChargerId], ends: &[u32]) {
-        let ids = ids.iter().zip(ends).filter(|&(&id, &end)| self.get_log(id).get_checked() < end).map(|(&id, _)| id);
+        let is_extended = |id, end| self.get_checked_state(id).is_some_and(|state| state.get_length() < end);
+        let ids = ids.iter().zip(ends).filter(|&(&id, &end)| is_extended(id, end)).map(|(&id, _)| id);
         let describe_access =
             |_, log: &Log| ChainAccess::Entries { start: log.get_checked(), authorized_start: u32::MAX };
         self.prefetch_logs(ids, describe_access)
-            .for_each(|id| prefetch_slice(self.get_log(id).accounts.get_state().list_open_sessions()));
+            .for_each(|id| prefetch_slice(self.get_log(id).expect_accounts().get_state().list_open_sessions()));
     }
 
     /// Extends the checked prefix of `log`, at most through the next switch entry. Returns whether it grew.
     pub(crate) fn check_entries(&mut self, id: ChargerId, trusted_length: u32) -> bool {
+        if self.logs[id].get_accounts().is_none() {
+            self.scan_followed_log(id);
+            return false;
+        }
         if self.has_awaited_citation(id) == Some(false) {
             return false;
         }
         let log = &mut self.logs[id];
         let checked = log.get_checked();
-        let is_known_invalid =
-            matches!(log.accounts.get_rejection(), Some(Rejection::Invalid(_))) && trusted_length <= checked;
+        let is_known_invalid = matches!(log.get_rejection(), Some(Rejection::Invalid(_))) && trusted_length <= checked;
         let lacks_authorizations =
             || trusted_length <= checked && log.get_chain().find_authorized_end(checked) == checked;
         if checked >= log.get_held() || is_known_invalid || lacks_authorizations() {
             return false;
         }
-        let (mut state, mut notices) = log.accounts.take_checked_prefix();
+        let (mut state, mut notices) = log.expect_accounts_mut().take_checked_prefix();
         let (log, resident_count) = (&self.logs[id], state.count_resident_accounts());
         let visit = |entry: AppliedEntry| self.collect_notices(&entry, &mut notices);
         let switch_count = state.list_plan_switches().len();
@@ -187,8 +191,8 @@ impl Replica {
         }
         let (has_grown, account_growth) =
             (state.get_length() > checked, state.count_resident_accounts().saturating_sub(resident_count));
-        self.logs[id].accounts.restore_checked_prefix(state, notices);
-        self.logs[id].accounts.set_rejection(rejection);
+        self.logs[id].expect_accounts_mut().restore_checked_prefix(state, notices);
+        self.logs[id].expect_accounts_mut().set_rejection(rejection);
         AccountEvictor::new(self).limit_account_growth(account_growth);
         has_grown
     }
@@ -199,33 +203,24 @@ impl Replica {
 
     /// `state` is the one after the entry with `postings`.
     fn collect_posting_notices(&self, state: &LogState, postings: &[Posting], notices: &mut Notices) {
-        for Posting { driver, kind } in postings {
-            let kind = match kind {
-                &PostingKind::TransferOut { destination, amount_wh } if Some(destination) == self.own_log => {
-                    NoticeKind::IncomingTransfer { amount_wh }
-                }
+        for &Posting { driver, ref kind } in postings {
+            let entry = EntryId { log: state.get_log(), sequence: state.get_length() - 1 };
+            match kind {
                 &PostingKind::TransferOut { destination, amount_wh } => {
-                    notices.retain_foreign(|sequence, destination| {
-                        self.is_in_transit(EntryId { log: state.get_log(), sequence }, destination)
-                    });
-                    NoticeKind::ForeignTransfer { destination, amount_wh }
+                    self.push_transfer_notice(entry, Transfer { driver, destination, amount_wh }, notices);
                 }
                 PostingKind::TransferRequest(order) | PostingKind::ExpiringRequest(Some(order))
                     if Some(order.value.source) == self.own_log =>
                 {
-                    NoticeKind::TransferRequest(order.clone())
+                    notices.push(Notice {
+                        sequence: entry.sequence,
+                        driver,
+                        kind: NoticeKind::TransferRequest(order.clone()),
+                    });
                 }
-                _ => continue,
-            };
-            notices.push(Notice { sequence: state.get_length() - 1, driver: *driver, kind });
-            notices.share_foreign(&self.directory);
+                _ => {}
+            }
         }
-    }
-
-    /// Returns whether `destination` is enrolled and has yet to take in the transfer in the entry `source`.
-    pub(super) fn is_in_transit(&self, source: EntryId, destination: ChargerId) -> bool {
-        let state = self.get_checked_state(destination);
-        state.is_some_and(|state| !state.has_passed_transfer(source.log, source.sequence))
     }
 
     /// Applies the entry that this node is about to sign to the state of its own log `id`.
@@ -238,9 +233,9 @@ impl Replica {
         assert_eq!(Some(id), self.own_log, "a node writes only its own log");
         let mut postings = Vec::new();
         let result = self.apply_entry(id, entry, Authorizations::Verify(authorizations), &mut postings);
-        let mut notices = self.logs[id].accounts.take_notices();
-        self.collect_posting_notices(self.logs[id].accounts.get_state(), &postings, &mut notices);
-        self.logs[id].accounts.restore_notices(notices);
+        let mut notices = std::mem::take(self.logs[id].content.get_notices_mut());
+        self.collect_posting_notices(self.logs[id].expect_accounts().get_state(), &postings, &mut notices);
+        *self.logs[id].content.get_notices_mut() = notices;
         result
     }
 
@@ -257,9 +252,9 @@ impl Replica {
         authorizations: Authorizations,
         postings: &mut Vec<Posting>,
     ) -> Result<(), Rejection> {
-        let (mut state, notices) = self.logs[id].accounts.take_checked_prefix();
+        let (mut state, notices) = self.logs[id].expect_accounts_mut().take_checked_prefix();
         let result = state.apply(entry, authorizations, self, postings);
-        self.logs[id].accounts.restore_checked_prefix(state, notices);
+        self.logs[id].expect_accounts_mut().restore_checked_prefix(state, notices);
         result
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cowbridge_ledger::LogState;
-use cowbridge_protocol::codec::{Reader, encode};
+use cowbridge_protocol::codec::{Reader, decode, encode};
 use cowbridge_protocol::{ChargerId, Evidence, Hash, Record, RecordNumber, SegmentReader};
 use cowbridge_storage::StorageError;
 use cowbridge_storage::frames::{encode_frame, read_next_frame, skip_frame};
@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 use super::guard_files::GuardFile;
 use super::store_version::{PLAINTEXT_STORE_VERSION, decode_frame_payload, read_version, select_store_version};
 use super::{Convictions, Store};
-use crate::replica::{ArchivedBlocks, KeyGuard, Notices, RecordIndex, StoreCipher, encode_chain};
+use crate::replica::{
+    ArchivedBlocks, FollowedLog, KeyGuard, LogContent, Notices, RecordIndex, StoreCipher, encode_chain,
+};
 use crate::{Identity, NodeError, Notice, Replica};
 
 pub(super) const LOGS_PER_FRAME: usize = 32;
@@ -45,27 +47,66 @@ struct SnapshotHeader<'a> {
 
 /// A later frame of a snapshot. It has the version of the first.
 #[derive(Deserialize)]
-struct LogGroup<'a>(Vec<LogSnapshot<'a>>);
+struct LogGroup<Content>(Vec<LogSnapshot<Content>>);
 
 #[derive(Deserialize, Serialize)]
-struct LogSnapshot<'a> {
-    archived: Cow<'a, ArchivedBlocks>,
-    state: Cow<'a, LogState>,
-    notices: Cow<'a, Notices>,
+struct LogSnapshot<Content> {
+    archived: ArchivedBlocks,
+    content: Content,
     #[serde(with = "serde_bytes")]
     chain: Vec<u8>,
+}
+
+/// The content of every log up to version 3.
+type StoredAccounts<'a> = (Cow<'a, LogState>, Cow<'a, Notices>);
+
+#[derive(Deserialize, Serialize)]
+enum StoredContent<'a> {
+    Applied(StoredAccounts<'a>),
+    Followed(Cow<'a, FollowedLog>),
+}
+
+impl<'a> StoredContent<'a> {
+    fn new(content: &'a LogContent) -> Self {
+        match content {
+            LogContent::Applied(accounts) => {
+                Self::Applied((Cow::Borrowed(accounts.get_state()), Cow::Borrowed(accounts.get_notices())))
+            }
+            LogContent::Followed(followed) => Self::Followed(Cow::Borrowed(followed)),
+        }
+    }
+
+    /// Version 3 has no followed log, so a restart replays that from its first entry.
+    fn into_accounts(self) -> StoredAccounts<'a> {
+        match self {
+            Self::Applied(accounts) => accounts,
+            Self::Followed(followed) => (Cow::Owned(LogState::new(followed.get_decoder().get_log())), Cow::default()),
+        }
+    }
+
+    fn into_content(self) -> LogContent {
+        match self {
+            Self::Applied((state, notices)) => LogContent::from_state(state.into_owned(), notices.into_owned()),
+            Self::Followed(followed) => LogContent::Followed(followed.into_owned()),
+        }
+    }
+}
+
+impl<Content> LogSnapshot<Content> {
+    fn map_content<T>(self, convert: impl Fn(Content) -> T) -> LogSnapshot<T> {
+        LogSnapshot { archived: self.archived, content: convert(self.content), chain: self.chain }
+    }
 }
 
 /// A [`LogGroup`] as release 0.1.0 wrote it.
 #[derive(Deserialize)]
 struct LogGroupV1(Vec<(ArchivedBlocks, cowbridge_ledger::v1::LogState, Vec<Notice>, serde_bytes::ByteBuf)>);
 
-impl From<LogGroupV1> for LogGroup<'_> {
+impl From<LogGroupV1> for LogGroup<StoredAccounts<'_>> {
     fn from(LogGroupV1(logs): LogGroupV1) -> Self {
         Self(Vec::from_iter(logs.into_iter().map(|(archived, state, notices, chain)| LogSnapshot {
-            archived: Cow::Owned(archived),
-            state: Cow::Owned(state.into()),
-            notices: Cow::Owned(notices.into()),
+            archived,
+            content: (Cow::Owned(state.into()), Cow::Owned(notices.into())),
             chain: chain.into_vec(),
         })))
     }
@@ -113,12 +154,15 @@ impl SnapshotCodec {
 
     /// Returns the frame that holds the logs `ids`.
     pub fn encode_group(&self, replica: &Replica, ids: Range<usize>) -> Vec<u8> {
-        encode_frame(&self.encode_value(&Vec::from_iter(replica.list_logs()[ids].iter().map(|log| LogSnapshot {
-            archived: Cow::Borrowed(log.get_entries().get_archived()),
-            state: Cow::Borrowed(log.get_accounts().get_state()),
-            notices: Cow::Borrowed(log.get_accounts().get_notices()),
+        let logs = replica.list_logs()[ids].iter().map(|log| LogSnapshot {
+            archived: log.get_entries().get_archived().clone(),
+            content: StoredContent::new(log.get_content()),
             chain: encode_chain(log.get_chain().list_segments(), log.get_finalized()),
-        }))))
+        });
+        encode_frame(&match self.version > PLAINTEXT_STORE_VERSION {
+            true => self.encode_value(&Vec::from_iter(logs)),
+            false => self.encode_value(&Vec::from_iter(logs.map(|log| log.map_content(StoredContent::into_accounts)))),
+        })
     }
 
     fn decode_header(
@@ -138,9 +182,14 @@ impl SnapshotCodec {
         Ok((codec, header))
     }
 
-    fn decode_group(&self, payload: &[u8]) -> Result<LogGroup<'static>, StorageError> {
+    fn decode_group(&self, payload: &[u8]) -> Result<LogGroup<StoredContent<'static>>, StorageError> {
         let payload = self.decrypt(payload).ok_or_else(report_corruption)?;
-        decode_frame_payload::<LogGroup, LogGroupV1>(SNAPSHOT_FILE, self.version, &payload)
+        if self.version > PLAINTEXT_STORE_VERSION {
+            return decode(&payload).map_err(|_| report_corruption());
+        }
+        let LogGroup(logs) =
+            decode_frame_payload::<LogGroup<StoredAccounts>, LogGroupV1>(SNAPSHOT_FILE, self.version, &payload)?;
+        Ok(LogGroup(logs.into_iter().map(|log| log.map_content(StoredContent::Applied)).collect()))
     }
 }
 
@@ -185,22 +234,21 @@ impl Store {
             }
             let LogGroup(group) = codec.decode_group(&payload)?;
             for (id, stored) in (first_id..snapshot.log_count).zip(group) {
+                let stored = stored.map_content(StoredContent::into_content);
+                let prefix = stored.content.get_prefix();
                 // A damaged length can skip more than one frame.
-                if stored.state.get_log() != ChargerId::from_index(id) {
+                if prefix.get_log() != ChargerId::from_index(id) {
                     break;
                 }
                 // A snapshot is written in steps, so its header may predate the key change.
-                replica.update_keyring(|keyring, _| stored.state.list_key_ids().for_each(|id| keyring.derive_key(id)));
-                if !stored.state.list_key_ids().all(|key_id| replica.get_ledger_keys().has_key(key_id)) {
+                replica.update_keyring(|keyring, _| {
+                    prefix.get_declarations().list_key_ids().for_each(|id| keyring.derive_key(id))
+                });
+                if !prefix.get_declarations().list_key_ids().all(|key_id| replica.get_ledger_keys().has_key(key_id)) {
                     return Err(NodeError::NotProvisioned(KeyGuard::FILE));
                 }
                 let segments = SegmentReader::new(replica.get_directory()).read_stored(&stored.chain, |_, _| None);
-                replica.restore_log(
-                    ChargerId::from_index(id),
-                    stored.archived.into_owned(),
-                    stored.state.into_owned(),
-                    stored.notices.into_owned(),
-                );
+                replica.restore_log(ChargerId::from_index(id), stored.archived, stored.content);
                 segments
                     .map_err(|_| report_corruption())?
                     .into_iter()

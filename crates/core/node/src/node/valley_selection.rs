@@ -1,0 +1,191 @@
+//! Selects the state in which a charger holds each valley.
+//!
+//! It applies its own valley and those that it votes on. It applies further ones, nearest first, within a memory budget,
+//! unless its windows are so few that records compete with entries.
+
+use std::collections::BTreeMap;
+
+use cowbridge_protocol::{LedgerFormat, ValleyIndex};
+
+use crate::replica::HORIZON_S;
+use crate::{Node, Replica, ValleyState};
+
+/// An applied log takes about 25 kB more than a followed one.
+pub const DEFAULT_MAX_APPLIED_LOG_COUNT: usize = 320;
+/// A valley with entries enters or leaves the applied ones only after its reason has held this long, unless the node has
+/// to vote on it. Each promotion replays the valley's history.
+const CONVERSION_DELAY_S: u64 = HORIZON_S as u64;
+
+/// Each includes the logs that the node must apply, however many those are.
+#[derive(Clone, Copy)]
+struct ValleyLimits {
+    max_applied_log_count: usize,
+    /// Counts the applied logs too.
+    max_followed_log_count: usize,
+}
+
+pub(super) struct ValleySelector {
+    max_applied_log_count: usize,
+    /// By the name of the valley.
+    forced_states: BTreeMap<String, ValleyState>,
+    /// The configuration has changed, so the next selection takes effect without delay.
+    is_reconfigured: bool,
+    /// All valleys, nearest first.
+    order: Vec<ValleyIndex>,
+    /// The enrolled logs and their moves that `order` accounts for.
+    roster_size: usize,
+    /// Since when each valley should have entered or left the applied ones.
+    change_times: BTreeMap<ValleyIndex, i64>,
+    /// Whether the caller runs [`Node::run_conversion_step`].
+    pub is_conversion_deferred: bool,
+}
+
+impl Default for ValleySelector {
+    fn default() -> Self {
+        Self {
+            max_applied_log_count: DEFAULT_MAX_APPLIED_LOG_COUNT,
+            forced_states: BTreeMap::new(),
+            is_reconfigured: false,
+            order: Vec::new(),
+            roster_size: 0,
+            change_times: BTreeMap::new(),
+            is_conversion_deferred: false,
+        }
+    }
+}
+
+/// Returns the mean of the positions of the chargers in `valley`, as a point in the unit sphere.
+fn compute_centre(valley: ValleyIndex, replica: &Replica) -> Option<[f64; 3]> {
+    let (directory, mut sum, mut count) = (replica.get_directory(), [0.0; 3], 0.0);
+    for &id in &directory.get_valleys().get_valley(valley).logs {
+        let Some((latitude, longitude)) = directory.get_charger(id).and_then(|info| info.position) else { continue };
+        let [(sin_latitude, cos_latitude), (sin_longitude, cos_longitude)] =
+            [latitude, longitude].map(|degrees| libm::sincos(f64::from(degrees).to_radians()));
+        let point = [cos_latitude * cos_longitude, cos_latitude * sin_longitude, sin_latitude];
+        (sum, count) = (std::array::from_fn(|axis| sum[axis] + point[axis]), count + 1.0);
+    }
+    (count > 0.0).then(|| sum.map(|coordinate| coordinate / count))
+}
+
+/// Returns whether the replica holds `valley` as applied, or `None` if it has decoded none of its entries.
+fn find_stored_kind(valley: ValleyIndex, replica: &Replica) -> Option<bool> {
+    let logs = replica.get_directory().get_valleys().get_valley(valley).logs.iter().map(|&id| replica.get_log(id));
+    logs.filter(|log| log.get_decoded() > 0).map(|log| log.get_accounts().is_some()).min()
+}
+
+impl Node {
+    /// Sets the memory budget: the charger applies no further valley that would take it beyond `count` applied logs.
+    pub fn set_max_applied_log_count(&mut self, count: usize) {
+        if std::mem::replace(&mut self.valley_selector.max_applied_log_count, count) != count {
+            self.valley_selector.is_reconfigured = true;
+            self.select_valley_states(None);
+        }
+    }
+
+    /// Overrides the selection for the valley named `valley` until the next start, or with `None` ends that. It has no effect
+    /// before ledger format 4, at the office, or on a valley that the charger must apply.
+    pub fn force_valley_state(&mut self, valley: &str, state: Option<ValleyState>) {
+        let forced_states = &mut self.valley_selector.forced_states;
+        forced_states.remove(valley);
+        forced_states.extend(state.map(|state| (valley.into(), state)));
+        self.valley_selector.is_reconfigured = true;
+        self.select_valley_states(None);
+    }
+
+    /// Converts part of one log to the state of its valley. Returns whether more steps remain.
+    pub fn run_conversion_step(&mut self) -> bool {
+        self.replica.run_conversion_step()
+    }
+
+    /// Returns all valleys, nearest first. Without positions, those whose validators are near come first.
+    pub fn list_valleys_by_distance(&self) -> &[ValleyIndex] {
+        &self.valley_selector.order
+    }
+
+    /// Selects the states, and converts the logs unless the caller does.
+    pub(super) fn update_valley_states(&mut self, time: i64) {
+        self.select_valley_states(Some(time));
+        self.replica.resume_conversions();
+        while !self.valley_selector.is_conversion_deferred && self.replica.run_conversion_step() {}
+    }
+
+    fn compute_valley_limits(&self) -> ValleyLimits {
+        let is_overloaded = self.gossip.is_low_traffic() && self.replica.count_lag_entries() > 0;
+        ValleyLimits {
+            max_applied_log_count: if is_overloaded { 0 } else { self.valley_selector.max_applied_log_count },
+            max_followed_log_count: usize::MAX,
+        }
+    }
+
+    /// Returns whether the roster has changed since the last call.
+    fn update_valley_order(&mut self) -> bool {
+        let (replica, selector) = (&self.replica, &mut self.valley_selector);
+        let valleys = replica.get_directory().get_valleys();
+        let roster_size = valleys.list_valleys().map(|(_, it)| it.logs.len()).sum::<usize>() + valleys.count_moves();
+        if std::mem::replace(&mut selector.roster_size, roster_size) == roster_size {
+            return false;
+        }
+        let own_valley = replica.get_own_log().and_then(|id| valleys.find_valley(id));
+        let own_centre = own_valley.and_then(|valley| compute_centre(valley, replica));
+        selector.order = valleys.list_valleys().map(|(valley, _)| valley).collect();
+        selector.order.sort_by_cached_key(|&valley| {
+            let centres = own_centre.and_then(|own_centre| Some((own_centre, compute_centre(valley, replica)?)));
+            let squared_distance = centres.map_or(f64::MAX, |(own_centre, centre)| {
+                own_centre.iter().zip(centre).map(|(own, other)| (own - other) * (own - other)).sum()
+            });
+            let is_nearby = self.consensus.list_committees().get(usize::from(valley)).is_some_and(|it| it.is_nearby());
+            // The bits of non-negative floats have their order.
+            (Some(valley) != own_valley, squared_distance.to_bits(), !is_nearby)
+        });
+        true
+    }
+
+    /// `time` is `None` outside a commit. No delay ends then.
+    pub(super) fn select_valley_states(&mut self, time: Option<i64>) {
+        let Some(own_log) = self.replica.get_own_log() else { return };
+        let (is_first_selection, has_new_logs) = (self.valley_selector.order.is_empty(), self.update_valley_order());
+        let (directory, limits) = (self.replica.get_directory(), self.compute_valley_limits());
+        let (valleys, selector) = (directory.get_valleys(), &mut self.valley_selector);
+        let is_required = |valley| {
+            !directory.can_write_format(LedgerFormat::VERSION_4)
+                || valleys.find_valley(own_log) == Some(valley)
+                || self.consensus.is_voting_on(valley, &self.replica, &self.store)
+        };
+        let count_logs = |&valley: &ValleyIndex| valleys.get_valley(valley).logs.len();
+        let (required, optional) = selector.order.iter().partition::<Vec<ValleyIndex>, _>(|&&it| is_required(it));
+        let mut log_count = required.iter().map(count_logs).sum::<usize>();
+        required.iter().for_each(|valley| _ = selector.change_times.remove(valley));
+        let mut targets = Vec::from_iter(required.into_iter().map(|valley| (valley, ValleyState::Applied)));
+        for valley in optional {
+            log_count += count_logs(&valley);
+            let forced_state = selector.forced_states.get(&valleys.get_valley(valley).name).copied();
+            let selected = forced_state.unwrap_or(match log_count {
+                _ if log_count > limits.max_followed_log_count => ValleyState::Certified,
+                _ if log_count > limits.max_applied_log_count => ValleyState::Followed,
+                _ => ValleyState::Applied,
+            });
+            let is_applied = match is_first_selection {
+                true => find_stored_kind(valley, &self.replica).unwrap_or(selected == ValleyState::Applied),
+                false => self.replica.get_valley_target(valley) == ValleyState::Applied,
+            };
+            let is_delayed = is_applied != (selected == ValleyState::Applied)
+                && !selector.is_reconfigured
+                && forced_state.is_none()
+                && find_stored_kind(valley, &self.replica).is_some()
+                && time.is_none_or(|time| {
+                    time.abs_diff(*selector.change_times.entry(valley).or_insert(time)) < CONVERSION_DELAY_S
+                });
+            if !is_delayed {
+                selector.change_times.remove(&valley);
+            }
+            let current = if is_applied { ValleyState::Applied } else { ValleyState::Followed };
+            targets.push((valley, if is_delayed { current } else { selected }));
+        }
+        selector.is_reconfigured = false;
+        for (valley, target) in targets {
+            if has_new_logs || target != self.replica.get_valley_target(valley) {
+                self.replica.set_valley_target(valley, target);
+            }
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Finds transfers in their source's log, whatever state the node holds that log in.
+
+use cowbridge_ledger::Transfer;
+use cowbridge_protocol::{ChargerId, EntryId};
+
+use super::{LogContent, Notice, NoticeKind, Notices, ValleyState};
+use crate::Replica;
+
+impl Replica {
+    /// Returns the transfer out in the entry `source`, final or not, if that lies in its log's [prefix](super::LogPrefix).
+    pub(super) fn read_transfer(&self, EntryId { log, sequence }: EntryId) -> Option<Transfer> {
+        let content = &self.logs.get(log.to_index())?.content;
+        let entry = (sequence < content.get_prefix().get_length()).then(|| self.read_entry(log, sequence))??;
+        match content {
+            LogContent::Applied(accounts) => accounts.get_state().find_transfer(&entry),
+            LogContent::Followed(followed) => followed.read_transfer(&entry, self),
+        }
+    }
+
+    pub(super) fn read_final_transfer(&self, source: EntryId) -> Option<Transfer> {
+        let log = self.logs.get(source.log.to_index()).filter(|log| source.sequence < log.get_finalized())?;
+        // A notice spares reading the entry, which may be archived.
+        let notices = log.content.list_all_notices().filter(|notice| notice.sequence == source.sequence);
+        { notices }.find_map(|notice| notice.find_transfer(self.own_log)).or_else(|| self.read_transfer(source))
+    }
+
+    /// Returns whether the log `destination` can take in what the entry `source` holds.
+    pub(super) fn has_final_transfer_source(&self, source: EntryId, destination: ChargerId) -> bool {
+        let get_length =
+            if Some(destination) == self.own_log { Self::get_final_length } else { Self::get_processed_length };
+        source.sequence < get_length(self, source.log)
+    }
+
+    /// Returns the amount of the final transfer in the entry `source`, once the rows of that log count it.
+    pub(super) fn read_counted_transfer_wh(&self, source: EntryId) -> Option<u32> {
+        let is_counted = source.sequence < self.get_processed_length(source.log);
+        Some(is_counted.then(|| self.read_final_transfer(source))??.amount_wh)
+    }
+
+    /// Returns whether `destination` is enrolled and has yet to take in the transfer in the entry `source`.
+    pub(super) fn is_in_transit(&self, source: EntryId, destination: ChargerId) -> bool {
+        self.get_prefix(destination).is_some_and(|prefix| !prefix.has_passed_transfer(source.log, source.sequence))
+    }
+
+    /// Adds the notice of the `transfer` in the entry `source` to the `notices` of that log.
+    pub(super) fn push_transfer_notice(&self, source: EntryId, transfer: Transfer, notices: &mut Notices) {
+        let Transfer { driver, destination, amount_wh } = transfer;
+        let kind = if Some(destination) == self.own_log {
+            NoticeKind::IncomingTransfer { amount_wh }
+        } else {
+            // The node would never see a certified destination take a transfer in.
+            notices.retain_foreign(|sequence, destination| {
+                self.is_in_transit(EntryId { sequence, ..source }, destination)
+                    && self.get_log_target(destination) != ValleyState::Certified
+            });
+            NoticeKind::ForeignTransfer { destination, amount_wh }
+        };
+        notices.push(Notice { sequence: source.sequence, driver, kind });
+        notices.share_foreign(&self.directory);
+    }
+}
