@@ -57,6 +57,19 @@ impl Charger {
         limit_wh
     }
 
+    /// Writes the closes and repayments that have arrived, if the cap would otherwise limit a sale of `requested_wh`.
+    pub(crate) fn free_cap(&mut self, requested_wh: u32, time: i64) {
+        if let Some((_, terms)) = RecordLookup::new(self.node.get_replica()).find_allowance()
+            && let Ok(state) = self.node.get_own_state()
+            && let outstanding_wh @ 1.. = state.get_advances().sum_outstanding_wh()
+            && terms.cap_wh.saturating_sub(outstanding_wh) < requested_wh
+            && self.find_outage().is_none()
+        {
+            let deposits = self.draft_collections(OrderFilter::PURCHASE);
+            self.write_closes(deposits, time);
+        }
+    }
+
     /// Sums the driver's accounts in `logs`, and in those that the genesis file and recent grants name.
     fn assess_solvency(&self, driver: DriverId, mut logs: BTreeSet<ChargerId>, escrow_wh: u32) -> Solvency {
         let replica = self.node.get_replica();

@@ -28,6 +28,9 @@ pub(crate) struct OrderFilter {
 }
 
 impl OrderFilter {
+    /// Every order is due.
+    pub const PURCHASE: Self = Self { is_purchase: true, minute: 0 };
+
     /// Applies to requests, and to the office's recalls and repayments, by the minute at which they were signed.
     pub fn is_request_due(self, minute: u32) -> bool {
         self.is_due(minute, REQUEST_TIMEOUT_MINUTES)

@@ -77,6 +77,9 @@ impl SaleExchange {
         let reply = match (message, self.customer) {
             (Message::Customer(customer), _) => {
                 self.advance_step(Step::Customer, Step::Payment)?;
+                if let Some(purchase) = customer.purchase {
+                    charger.free_cap(purchase.requested_wh, time);
+                }
                 let handshake_hash = *link.get_handshake_hash().expect("messages follow the handshake");
                 let binding = LinkBinding { handshake_hash, peer: Peer::Charger(charger.id) };
                 let directory = charger.node.get_replica().get_directory();

@@ -9,6 +9,7 @@ use cowbridge_protocol::{
     WalletUpdate,
 };
 
+use crate::repayment_slips::list_repayment_slips;
 use crate::{Allowances, Destinations, IssuedGrant, Member, Office, OfficeError};
 
 /// Why the office does not accept a key.
@@ -117,7 +118,11 @@ impl<'a> AccountReader<'a> {
         let summary = Some(RecordSummary {
             record_end: replica.get_held_records().last().map_or(0, |run| run.end),
             totals: GrantTotals { totals_wh: member.totals_wh.clone(), cancelled_wh: member.replaced_wh.clone() },
-            allowances: Allowances::new(self.office).list_allowance_slips(),
+            allowances: [
+                Allowances::new(self.office).list_allowance_slips(),
+                list_repayment_slips(self.office, member),
+            ]
+            .concat(),
             has_reserve: self.office.registry.get_reserve_percent() > 0,
         });
         let key_record = key_record.and_then(|record| self.office.read_signed_record(record));

@@ -29,6 +29,7 @@ mod planning;
 mod recovery;
 mod registry;
 mod release_publisher;
+mod repayment_slips;
 mod replacement;
 mod reservations;
 mod settlement;

@@ -11,6 +11,8 @@ use crate::{Outcome, Phone, PlugIn, UnansweredPayment};
 
 /// A purchase this long after an unanswered payment is no retry of it.
 const RETRY_WINDOW_S: i64 = 86_400;
+/// Bounds the signatures that the charger verifies before its offer.
+const MAX_SLIP_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 enum Phase {
@@ -95,11 +97,18 @@ impl PhoneSale {
             return Ok(None);
         }
         let wallet = &phone.wallet;
-        let allowance = wallet.allowances.iter().find(|slip| is_purchase && slip.chargers.contains(&charger));
+        // The charger's allowance, and the repayments that free its cap.
+        let slips = Vec::from_iter(
+            wallet
+                .allowances
+                .iter()
+                .filter(|slip| is_purchase && slip.chargers.contains(&charger))
+                .take(MAX_SLIP_COUNT),
+        );
         let grants = wallet.grants.iter().rev().enumerate().filter(|&(age, (&number, _))| {
-            site.latest_grant == Some(number) && !site.has_seen_grant || allowance.is_some() && age < RECENT_GRANT_COUNT
+            site.latest_grant == Some(number) && !site.has_seen_grant || !slips.is_empty() && age < RECENT_GRANT_COUNT
         });
-        let records = wallet.key_record.iter().chain(allowance.map(|slip| &slip.record));
+        let records = wallet.key_record.iter().chain(slips.iter().map(|slip| &slip.record));
         let records = records.chain(grants.map(|(_, (_, record))| record));
         let runs = Vec::from_iter(records.map(|record| RecordRun::from_record(record)));
         if !runs.is_empty() {

@@ -1,0 +1,60 @@
+//! The repayments that a wallet hands to a charger before its own purchase, so that they free the cap for it.
+//!
+//! Gossip brings the same records, but only after the sale. A slip is a signed record, so it needs no trust in the wallet.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use cowbridge_protocol::{AllowanceSlip, ChargerId, RecordNumber};
+
+use crate::{Member, Office};
+
+/// About 20 kB of an answer.
+const MAX_RECORD_COUNT: usize = 128;
+/// Bounds the work of an answer.
+const MAX_VALLEY_COUNT: usize = 3;
+
+/// Returns the grants that repay other drivers' advances in the valleys where `member` has had most credit, and that the
+/// creditors' logs have not deposited. The chargers with the least free cap come first.
+pub(crate) fn list_repayment_slips(office: &Office, member: &Member) -> Vec<AllowanceSlip> {
+    let (replica, mut totals_wh) = (office.node.get_replica(), BTreeMap::<_, u64>::new());
+    let valleys = replica.get_directory().get_valleys();
+    for (&charger, &total_wh) in member.totals_wh.iter().filter(|_| !office.registry.allowances.is_empty()) {
+        if let Some(valley) = valleys.find_valley(charger) {
+            *totals_wh.entry(valley).or_default() += u64::from(total_wh);
+        }
+    }
+    let mut ranking = Vec::from_iter(totals_wh);
+    ranking.sort_by_key(|&(_, total_wh)| Reverse(total_wh));
+    let chargers = ranking.iter().take(MAX_VALLEY_COUNT).flat_map(|&(valley, _)| &valleys.get_valley(valley).logs);
+    let creditors = BTreeSet::from_iter(chargers.filter_map(|&charger| {
+        let terms = office.registry.allowances.get(&charger)?.get_newest().1;
+        let outstanding_wh = replica.get_checked_state(charger)?.get_advances().sum_outstanding_wh();
+        let headroom_wh = terms.cap_wh.saturating_sub(outstanding_wh);
+        (terms.cap_wh > 0 && headroom_wh < terms.driver_limit_wh).then_some((headroom_wh, charger))
+    }));
+    let mut chargers_by_record = BTreeMap::<_, Vec<_>>::new();
+    for (_, charger) in creditors {
+        for record in list_pending_repayments(office, charger).take(MAX_RECORD_COUNT - chargers_by_record.len()) {
+            chargers_by_record.entry(record).or_default().push(charger);
+        }
+    }
+    let build_slip = |(number, chargers): (_, Vec<_>)| {
+        Some(AllowanceSlip { record: office.read_signed_record(number)?, chargers: chargers.into() })
+    };
+    chargers_by_record.into_iter().filter_map(build_slip).collect()
+}
+
+/// Lists, for each debtor of `charger`, the latest grant that names it, unless the checked log has deposited that.
+fn list_pending_repayments(office: &Office, charger: ChargerId) -> impl Iterator<Item = RecordNumber> {
+    let states = office.node.get_replica().get_checked_state(charger).into_iter();
+    states.flat_map(move |state| {
+        state.get_advances().list_debts().filter_map(move |(driver, _)| {
+            let member = office.registry.members.get(&driver)?;
+            let deposited_wh = state.get_resident_account(state.find_account(driver)?)?.deposited_wh;
+            member.totals_wh.get(&charger).filter(|&&total_wh| total_wh > deposited_wh)?;
+            let mut grants = member.grants.iter().rev();
+            Some(grants.find(|grant| grant.parts_wh.iter().any(|part| part.0 == charger))?.record)
+        })
+    })
+}
