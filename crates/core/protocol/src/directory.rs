@@ -42,6 +42,7 @@ pub struct Directory {
     predecessors: BTreeMap<ChargerId, ChargerId>,
     /// Per charger, the highest record number that announces or cancels its retirement, and whether it is retiring.
     retirement_notices: BTreeMap<ChargerId, (RecordNumber, bool)>,
+    outages: crate::Outages,
     plans: ValidatorPlans,
     key_changes: KeyChanges,
     active_format: LedgerFormat,
@@ -70,6 +71,7 @@ impl Directory {
             successors: BTreeMap::new(),
             predecessors: BTreeMap::new(),
             retirement_notices: BTreeMap::new(),
+            outages: crate::Outages::default(),
             plans: ValidatorPlans::default(),
             key_changes: KeyChanges::default(),
             active_format: LedgerFormat::BASE,
@@ -158,6 +160,10 @@ impl Directory {
     /// Returns the newest record that announces or cancels the retirement of `charger`.
     pub fn find_retirement_notice(&self, charger: ChargerId) -> Option<&Arc<Record>> {
         self.public_records.get(&self.retirement_notices.get(&charger)?.0)
+    }
+
+    pub fn get_outages(&self) -> &crate::Outages {
+        &self.outages
     }
 
     pub fn list_replaced_chargers(&self) -> impl Iterator<Item = ChargerId> {
@@ -338,6 +344,7 @@ impl Directory {
                 let notice = (record.value.number, *is_retiring);
                 self.retirement_notices.entry(*charger).and_modify(|held| *held = notice.max(*held)).or_insert(notice);
             }
+            PublicRecord::AnnounceOutages(changes) => self.outages.insert_record(record.value.number, changes),
             PublicRecord::ChangeLedgerKey(change) => self.key_changes.insert_change(change, record),
             PublicRecord::InstallLedgerKey(page) => self.key_changes.insert_installation(page),
             PublicRecord::ActivateFormat { format } => self.active_format = self.active_format.max(*format),

@@ -185,6 +185,8 @@ pub enum PublicRecord {
         charger: ChargerId,
         is_retiring: bool,
     },
+    /// Replaces all outages of each charger that it names. The highest record number stands.
+    AnnounceOutages(Vec<(ChargerId, Vec<crate::Outage>)>),
 }
 
 impl PublicRecord {

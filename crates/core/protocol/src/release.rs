@@ -113,10 +113,23 @@ pub struct ChargerReport {
     pub format: LedgerFormat,
     /// How far its clock is ahead of its visitors' clocks; 0 while they agree.
     pub clock_offset_minutes: i32,
-    /// Stations that need a technician.
+    /// Stations that need a technician. From format 4 on, it may include [`Self::NO_CONNECTOR_FLAG`].
     pub station_fault_count: u32,
     /// Any other value than the default needs format 3.
     pub resources: Resources,
+}
+
+impl ChargerReport {
+    /// Set in `station_fault_count` while every connector is out of service.
+    pub const NO_CONNECTOR_FLAG: u32 = 1 << 24;
+
+    pub fn count_station_faults(&self) -> u32 {
+        self.station_fault_count & !Self::NO_CONNECTOR_FLAG
+    }
+
+    pub fn lacks_working_connector(&self) -> bool {
+        self.station_fault_count & Self::NO_CONNECTOR_FLAG != 0
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]

@@ -44,7 +44,8 @@ pub struct GrantSlip {
     pub stranded_at: Option<ChargerId>,
 }
 
-/// A sealed allowance, and the chargers for which it is the newest.
+/// A sealed record that a wallet hands to any of `chargers` before a purchase: their newest allowance, or a grant that
+/// repays an advance there.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct AllowanceSlip {
     pub record: Arc<Record>,
@@ -56,6 +57,7 @@ pub struct AllowanceSlip {
 pub struct RecordSummary {
     pub record_end: RecordNumber,
     pub totals: GrantTotals,
+    /// The allowances come first: a wallet of release 0.4.0 hands over only the first slip that names a charger.
     pub allowances: Vec<AllowanceSlip>,
     /// The office repays advances from a reserve, so top-up requests need not.
     pub has_reserve: bool,
@@ -93,8 +95,8 @@ pub struct WalletUpdate {
     pub unavailable: UnavailableChargers,
     /// The office's signature of [`Self::get_signed_fields`]. `None` from an office of release 0.3.0 or earlier.
     pub signature: Option<Signature>,
-    /// The public records that enrol and name the successors of retiring chargers, or withdraw a successor. Each has its
-    /// own signature.
+    /// The public records that enrol and name the successors of retiring chargers, or withdraw a successor, and those that
+    /// announce outages. Each has its own signature.
     pub successor_records: Vec<Arc<Record>>,
 }
 
