@@ -367,6 +367,10 @@ def write_scenario(arguments: argparse.Namespace) -> None:
     if arguments.online_interval_days:
         online_rows = draw_online_contacts(tables["topups"], arguments)
         write_table(output_directory / "online.csv", "time,driver_id,window_bytes", online_rows)
+    if arguments.declare_road:
+        season = (2 * DAY_S, (2 + arguments.closure_days) * DAY_S) if arguments.declare_road == "seasonal" else ("", "")
+        road_rows = [("pass", f"V{valley:02d}", *season) for valley in np.unique(region.valley[is_cut_off])]
+        write_table(output_directory / "roads.csv", "road,valley,closes,opens", road_rows)
     if arguments.faults:
         fault_rng = random.Random(arguments.seed)
         faults += draw_faults(region, tables["history"], driver_count, active_s, arguments.liars, fault_rng)
@@ -400,6 +404,7 @@ def main() -> None:
     add("--days", type=positive, default=10, help="days with sales")
     add("--drain-days", type=non_negative, default=14, help="following days with sync-only contacts")
     add("--closure-days", type=non_negative, default=0, help="days for which a fifth of the valleys is cut off")
+    add("--declare-road", choices=["seasonal", "undated"], help="write that closure to roads.csv")
     add("--window-bytes", type=positive, default=2_000_000)
     add("--exploration-share", type=share, default=0.05, help="sessions outside a driver's familiar set")
     add("--mean-energy-wh", type=positive, default=4_000)
@@ -417,6 +422,8 @@ def main() -> None:
     add("--faults", action="store_true", help="add tampered chargers, outages and cheating drivers")
     parser.set_defaults(**WORKLOADS[parser.parse_args().workload])
     arguments = parser.parse_args()
+    if arguments.declare_road == "seasonal" and not arguments.closure_days:
+        parser.error("--declare-road seasonal needs --closure-days above 0")
     output_directory = arguments.output_directory
     if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
         parser.error(f"output_directory={output_directory} must be a new or empty directory")

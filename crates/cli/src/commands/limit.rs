@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use cowbridge_scenario::Scenario;
 use cowbridge_slices::{
-    FINALITY_EXCHANGE_COUNT, SCP_EXCHANGE_COUNT, Stage, TrafficHistory, compute_limit, plan_backbone, read_slices,
+    FINALITY_EXCHANGE_COUNT, RoadSides, SCP_EXCHANGE_COUNT, Stage, TrafficHistory, compute_limit, plan_backbone,
+    read_slices,
 };
 use indicatif::ProgressBar;
 use serde_json::json;
@@ -50,6 +51,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut rows = Vec::from(ROWS.map(|(stage, key, label)| (key, label, limit.summarize_delays(stage))));
     let is_neighbor = |session: usize, observer| scenario.are_neighbors(scenario.contacts[session].charger, observer);
     rows.push(("transfer", "transfer within a valley", limit.summarize_pairs(Stage::Finality, is_neighbor)));
+    let summarize_sides = |road| {
+        let sides = RoadSides::new(&scenario, road);
+        [true, false]
+            .map(|is_larger| limit.summarize_pairs(Stage::Finality, |it, id| sides.has_pair(is_larger, it, id)))
+    };
+    let roads = Vec::from_iter(scenario.roads.iter().map(|road| (&road.name, summarize_sides(road))));
     progress.finish_and_clear();
 
     let (session_count, observer_count) = (limit.get_sessions().len(), limit.get_observers().len());
@@ -64,11 +71,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         for (key, _, summary) in rows {
             report[key] = json!(summary);
         }
+        for (name, [larger_side, smaller_side]) in roads {
+            report["roads"][name] = json!({ "larger_side": larger_side, "smaller_side": smaller_side });
+        }
         println!("{report:#}");
     } else {
         println!("Hours from receipt, over {session_count} sessions and {observer_count} observers");
         println!("{:<26} {:>9} {:>9} {:>12}", "", "p50", "p99", "pairs never");
-        for (_, label, summary) in rows {
+        let side_rows = roads.into_iter().flat_map(|(name, [larger, smaller])| {
+            [(format!("larger side of {name}"), larger), (format!("smaller side of {name}"), smaller)]
+        });
+        for (label, summary) in rows.into_iter().map(|(_, label, summary)| (label.into(), summary)).chain(side_rows) {
             let [p50, p99] = summary.format_hours();
             println!("{label:<26} {p50:>9} {p99:>9} {:>12}", summary.never_count);
         }

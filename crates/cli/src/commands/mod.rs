@@ -13,6 +13,7 @@ mod office;
 #[cfg(feature = "testbed")]
 mod office_events;
 mod phone;
+mod planner_inputs;
 mod proof;
 mod release;
 #[cfg(feature = "testbed")]

@@ -268,6 +268,8 @@ pub enum PrivateRecord {
     },
     /// Sets some fields of the [`ValidatorPolicy`]. Only the office reads it.
     ChangeValidatorPolicy(ValidatorPolicyChange),
+    /// From format 4. Only the office reads it.
+    DeclareRoad(crate::RoadDeclaration),
 }
 
 /// The limits within which the office may resize rescue allowances by itself.

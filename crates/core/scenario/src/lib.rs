@@ -11,6 +11,7 @@ mod generate;
 mod identifiers;
 mod import;
 mod load;
+mod road;
 mod write;
 
 use cowbridge_ids::ChargerId;
@@ -21,6 +22,7 @@ pub use generate::{GeneratorError, GeneratorOptions, generate_scenario};
 pub use identifiers::Identifiers;
 pub use import::{ImportError, ImportOptions, import_session_log};
 pub use load::{Traffic, load_roster, load_traffic, parse_seconds};
+pub use road::{ROAD_COLUMNS, Road, Season, parse_roads};
 use serde::{Deserialize, Serialize};
 
 pub const DAY_S: i64 = 86_400;
@@ -41,6 +43,8 @@ pub struct Scenario {
     pub plans: Vec<TripPlan>,
     pub online_contacts: Vec<OnlineContact>,
     pub faults: Vec<Fault>,
+    /// What the treasurer declares at the start. Only `contacts` decides what crosses a road.
+    pub roads: Vec<Road>,
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -143,6 +147,11 @@ impl Scenario {
     /// Returns the time of the last contact that requests energy, or 0.
     pub fn get_last_sale_time(&self) -> i64 {
         self.contacts.iter().rfind(|contact| contact.requested_wh > 0).map_or(0, |contact| contact.time)
+    }
+
+    /// Returns the mean time between two online contacts of one driver, or `None` if there are none.
+    pub fn compute_online_interval_s(&self) -> Option<i64> {
+        (self.get_end_time() * self.driver_ids.len() as i64).checked_div(self.online_contacts.len() as i64)
     }
 
     /// Returns whether these are two chargers of one valley.

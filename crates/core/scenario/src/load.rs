@@ -6,6 +6,7 @@ use cowbridge_ids::ChargerId;
 use cowbridge_tables::{Cell, Row, Table, TableError};
 
 use crate::identifiers::ValleyNames;
+use crate::road::load_scenario_roads;
 use crate::{
     Charger, Contact, DEFAULT_WINDOW_BYTES, Fault, FaultKind, Identifiers, OnlineContact, Scenario, Topup, TripPlan,
     Visit,
@@ -88,7 +89,9 @@ impl Scenario {
             })?;
         let table = open_optional("faults.csv", &["time", "kind", "target"])?;
         let faults = map_sorted_rows(table, false, |row, time| loader.parse_fault(row, time, &chargers))?;
+        let roads = load_scenario_roads(directory, &chargers)?;
         Ok(Self {
+            roads,
             chargers,
             driver_ids: loader.drivers.into_ids(),
             contacts,

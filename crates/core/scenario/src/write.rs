@@ -6,6 +6,7 @@ use std::path::Path;
 use cowbridge_ids::ChargerId;
 use cowbridge_tables::{OrEmpty, TableError, write_table};
 
+use crate::road::write_scenario_roads;
 use crate::{FaultKind, Scenario};
 
 impl Scenario {
@@ -39,6 +40,7 @@ impl Scenario {
         write_table(&directory.join("online.csv"), &columns, &self.online_contacts, |writer, row| {
             writer.write_row(&[&row.time, &self.get_driver_id(row.driver), &row.window_bytes])
         })?;
+        write_scenario_roads(directory, &self.roads)?;
         let columns = ["time", "kind", "target", "until", "argument"];
         write_table(&directory.join("faults.csv"), &columns, &self.faults, |writer, row| {
             let target = if row.kind.targets_driver() {

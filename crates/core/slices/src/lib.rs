@@ -9,6 +9,7 @@ mod limit;
 mod named;
 mod plan;
 mod quorum_plan;
+mod roads;
 mod traffic;
 mod voting_rules;
 
@@ -25,5 +26,8 @@ pub use plan::{
     plan_diverse, plan_nearby, plan_regional, plan_search,
 };
 pub use quorum_plan::{QuorumPlan, ValleySets};
+pub use roads::{
+    FOUNDING_HORIZON_S, ReducedTolerance, RoadConstraint, RoadImpact, RoadSides, assess_roads, compute_flat_tolerance,
+};
 pub use traffic::{PlugIn, TrafficHistory};
 pub use voting_rules::VotingRules;

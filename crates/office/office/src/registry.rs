@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cowbridge_protocol::{
     AllowanceBudget, ChargerId, DriverId, Grant, GrantKind, GrantValue, MAX_AMOUNT_WH, Openings, PrivateRecord,
-    PublicKey, RecordNumber, ValidatorPolicyChange,
+    PublicKey, RecordNumber, RoadDeclaration, ValidatorPolicyChange,
 };
 use cowbridge_sync::RecordSet;
 
@@ -130,6 +130,8 @@ pub struct Registry {
     /// The newest one.
     pub(crate) are_plans_automatic: Option<(RecordNumber, bool)>,
     pub(crate) valley_tolerance: Option<(RecordNumber, u8)>,
+    /// The newest one for each name.
+    pub(crate) roads: BTreeMap<String, (RecordNumber, RoadDeclaration)>,
     /// Per charger, the drivers with a total there.
     pub(crate) grantees: BTreeMap<ChargerId, Vec<DriverId>>,
     /// The first applied grant for each payment.
@@ -242,6 +244,11 @@ impl Registry {
             Some(PrivateRecord::ReportTheft { charger }) => _ = self.stolen_chargers.insert(charger),
             Some(PrivateRecord::ValidatorPolicy(policy)) => self.apply_policy_change(number, policy.into()),
             Some(PrivateRecord::ChangeValidatorPolicy(change)) => self.apply_policy_change(number, change),
+            Some(PrivateRecord::DeclareRoad(road)) => {
+                if self.roads.get(&road.name).is_none_or(|newest| newest.0 < number) {
+                    self.roads.insert(road.name.clone(), (number, road));
+                }
+            }
             Some(PrivateRecord::Allowance(allowance)) => apply_allowance(&mut self.allowances, number, &allowance),
             Some(PrivateRecord::WriteOff { .. }) | None => {}
         }

@@ -5,21 +5,26 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
-use cowbridge_scenario::{load_roster, load_traffic};
+use cowbridge_scenario::{ROAD_COLUMNS, Scenario, load_roster, load_traffic, parse_roads};
 use cowbridge_slices::{
     DEFAULT_VALLEY_TOLERANCE, EXTRA_BYZANTINE_TOLERANCE, MAX_VALLEY_TOLERANCE, PlanSummary,
     REGIONAL_BYZANTINE_TOLERANCE, TrafficHistory, plan_backbone, plan_diverse, plan_regional, plan_search,
     write_slices,
 };
+use cowbridge_tables::Table;
 use indicatif::ProgressBar;
+
+use crate::commands::planner_inputs::PlannerArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Roster with the columns charger_id and valley, or a scenario directory (its chargers.csv and history.csv)
+    /// Roster with the columns charger_id and valley, or a scenario directory
     roster: PathBuf,
     /// Past plug-ins with the columns time, driver_id and charger_id
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    #[command(flatten)]
+    planner: PlannerArguments,
     /// How to choose the quorum sets
     #[arg(long, value_enum, default_value_t = Style::Regional)]
     style: Style,
@@ -53,6 +58,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let valley_tolerance = arguments.valley_tolerance.map_or(DEFAULT_VALLEY_TOLERANCE, usize::from);
     let progress = ProgressBar::new_spinner().with_message("planning quorum sets");
     progress.enable_steady_tick(Duration::from_millis(100));
+    let has_file = |name| arguments.roster.join(name).exists();
+    let scenario = (has_file("roads.csv") || has_file("online.csv")).then(|| Scenario::load(&arguments.roster));
+    let defaults = scenario.transpose()?.as_ref().map(TrafficHistory::from_scenario).unwrap_or_default();
     let (roster_path, scenario_history) = match arguments.roster.is_dir() {
         true => (arguments.roster.join("chargers.csv"), Some(arguments.roster.join("history.csv"))),
         false => (arguments.roster, None),
@@ -62,7 +70,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Some(path) => load_traffic(&path, &chargers)?.visits,
         None => Vec::new(),
     };
-    let traffic = TrafficHistory::new(&chargers, &visits);
+    let roads = match &arguments.planner.roads {
+        Some(path) => parse_roads(&Table::open(path, &ROAD_COLUMNS)?, &chargers)?.into_iter().map(Into::into).collect(),
+        None => defaults.roads,
+    };
+    let online_interval_s = arguments.planner.get_online_interval_s().or(defaults.online_interval_s);
+    let traffic = TrafficHistory { roads, online_interval_s, ..TrafficHistory::new(&chargers, &visits) };
     let plan = match arguments.style {
         Style::Regional => plan_regional(&traffic, valley_tolerance),
         Style::Search => plan_search(&traffic).into(),
@@ -82,7 +95,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let meets_target = summary.byzantine_tolerance.splitting >= REGIONAL_BYZANTINE_TOLERANCE
         && summary.byzantine_tolerance_beside_valleys.get(valley_tolerance - 1) >= Some(&EXTRA_BYZANTINE_TOLERANCE)
         && summary.tolerates_busiest_chargers != Some(false);
-    if is_regional && !meets_target {
+    let is_lowered = summary.roads.iter().any(|impact| !impact.reduced_tolerances.is_empty());
+    if is_regional && !meets_target && !is_lowered {
         eprintln!(
             "warning: the roster has too few valleys or regularly visited chargers to tolerate {REGIONAL_BYZANTINE_TOLERANCE} \
              liars, the busiest 5%, and {EXTRA_BYZANTINE_TOLERANCE} liars in addition to any {valley_tolerance} of the \

@@ -82,6 +82,44 @@ impl<'a> Trace<'a> {
         }
         arrivals
     }
+
+    /// Walks the trace backwards. At each of the ascending `start_steps`, last first, it calls `visit` with its index
+    /// and, for each charger, when each of `targets` first holds an item that appears there during that step.
+    ///
+    /// One pass thus serves all sources and times, where [`Self::find_arrivals`] would need one for every 64.
+    pub fn visit_arrivals_from_all(
+        &self,
+        targets: &[NodeIndex],
+        start_steps: &[usize],
+        mut visit: impl FnMut(usize, &[Steps]),
+    ) {
+        let mut target_lanes = vec![0u64; self.last_steps.len()];
+        targets.iter().enumerate().for_each(|(lane, &target)| target_lanes[target] |= 1 << lane);
+        let mut phones = vec![[NEVER; LANE_COUNT]; self.driver_count];
+        let mut chargers = vec![[NEVER; LANE_COUNT]; self.last_steps.len()];
+        let mut end_step = self.visits.len();
+        for (index, &start_step) in start_steps.iter().enumerate().rev() {
+            for step in (start_step..end_step).rev() {
+                let PlugIn { driver, charger, .. } = self.visits[step];
+                let (phone, mut lanes) = (&mut phones[driver as usize], target_lanes[charger]);
+                while lanes != 0 {
+                    phone[lanes.trailing_zeros() as usize] = step as u32;
+                    lanes &= lanes - 1;
+                }
+                exchange_minimums(phone, &mut chargers[charger]);
+            }
+            end_step = start_step;
+            visit(index, &chargers);
+        }
+    }
+}
+
+#[multiversion::multiversion(targets("x86_64+avx2"))]
+fn exchange_minimums(left: &mut Steps, right: &mut Steps) {
+    for (left, right) in left.iter_mut().zip(right) {
+        *left = (*left).min(*right);
+        *right = *left;
+    }
 }
 
 /// Converts between steps and the lengths of `cowbridge_fba`. Complementing reverses the order and maps `NEVER` to 0,

@@ -106,7 +106,7 @@ impl Limit {
     pub fn from_history(traffic: &TrafficHistory, plan: &QuorumPlan, rules: VotingRules) -> Option<Self> {
         let periodic_traffic = traffic.repeat_last_period()?;
         let sessions = periodic_traffic.sample_steps(HISTORY_SESSION_COUNT, |_| true);
-        let mut is_visited = vec![false; plan.count_chargers()];
+        let mut is_visited = vec![false; plan.count_chargers() + 1];
         periodic_traffic.visits.iter().for_each(|visit| is_visited[visit.charger] = true);
         let observers =
             NodeIndex::range(0..plan.count_chargers() as u32).filter(|&charger| is_visited[charger]).collect();

@@ -1,9 +1,7 @@
 //! A fast estimate of the time to finality under any flat set that all chargers share, from tables computed once.
 //!
-//! The history is treated as periodic, so that sessions late in it complete too. Delays are whole hours in a `u8`, so
-//! that one instruction compares 16 or 32 of them.
-
-use std::collections::BTreeSet;
+//! The history is treated as periodic, so that sessions late in it complete too. Delays are whole units in a `u8`, so
+//! that one instruction compares 16 or 32 of them. A unit is an hour, or more where the traffic is sparse.
 
 use cowbridge_fba::NodeIndex;
 use rayon::prelude::*;
@@ -14,8 +12,13 @@ use crate::traffic::PeriodicTraffic;
 
 const HOUR_S: i64 = 3_600;
 /// The tables have one row per candidate and departure slot.
-const SLOT_HOURS: usize = 2;
-const SLOT_S: i64 = SLOT_HOURS as i64 * HOUR_S;
+const SLOT_UNITS: usize = 2;
+/// The unit doubles until the median delay between two chargers is at most this, so that two of them fit a `u8`.
+const MAX_MEDIAN_UNITS: u8 = 80;
+const MAX_UNIT_S: i64 = 16 * HOUR_S;
+/// The delays between candidates take their count squared times the slots in bytes. A roster with more candidates has
+/// sets with an echo rule, which need none.
+const MAX_PEER_COUNT: usize = 384;
 const SESSION_COUNT: usize = 192;
 /// The observers sampled, and the most members that a set without an echo rule may have.
 pub(super) const WIDTH: usize = 64;
@@ -34,13 +37,6 @@ pub(super) struct Thresholds {
     pub has_echo_rule: bool,
 }
 
-/// An update that appears at `source` during `step`. Its delays count from `time_s`.
-struct Departure {
-    source: NodeIndex,
-    step: usize,
-    time_s: i64,
-}
-
 pub(super) struct Session {
     slot: usize,
     /// The delay from the start of `slot` until each column holds the entry.
@@ -50,13 +46,16 @@ pub(super) struct Session {
 pub(super) struct LatencyModel<'a> {
     traffic: &'a PeriodicTraffic,
     trace: Trace<'a>,
+    unit_s: i64,
     slot_count: usize,
-    /// The charger of each column: [`WIDTH`] sampled observers, then the candidates.
-    targets: Vec<NodeIndex>,
+    /// The charger of each column. They are distinct.
+    candidates: Vec<NodeIndex>,
     /// The column of each charger that is a candidate.
     columns: Vec<usize>,
-    /// Per candidate: for each slot, a row with the delay from that candidate to each column.
-    hops: Vec<Vec<u8>>,
+    /// By column and slot: the delay from that candidate to each of [`WIDTH`] sampled observers.
+    hops: Vec<Delays>,
+    /// Like `hops`, for each [`WIDTH`] candidates as the targets. Empty above [`MAX_PEER_COUNT`].
+    peer_hops: Vec<Vec<Delays>>,
 }
 
 impl<'a> LatencyModel<'a> {
@@ -76,63 +75,77 @@ impl<'a> LatencyModel<'a> {
         observers: &[NodeIndex],
         candidates: &[NodeIndex],
     ) -> Self {
-        let observers = (0..WIDTH).map(|index| observers[index * observers.len() / WIDTH]);
+        let observers = Vec::from_iter((0..WIDTH).map(|index| observers[index * observers.len() / WIDTH]));
         let mut columns = vec![usize::MAX; charger_count];
-        (WIDTH..).zip(candidates).for_each(|(column, &candidate)| columns[candidate] = column);
+        candidates.iter().enumerate().for_each(|(column, &candidate)| columns[candidate] = column);
         let mut model = Self {
             traffic,
-            trace: Trace::new(&traffic.visits, charger_count),
-            slot_count: (traffic.period_s / SLOT_S) as usize,
-            targets: observers.chain(candidates.iter().copied()).collect(),
+            trace: Trace::new(&traffic.visits, charger_count + 1),
+            unit_s: HOUR_S,
+            slot_count: 0,
+            candidates: candidates.to_vec(),
             columns,
             hops: Vec::new(),
+            peer_hops: Vec::new(),
         };
-        let measure_hops = |&source: &NodeIndex| {
-            let times = (0..model.slot_count as i64).map(|slot| slot * SLOT_S);
-            let find_step = |time_s| traffic.visits.partition_point(|visit| visit.time_s < time_s);
-            model.measure_delays(&Vec::from_iter(times.map(|time_s| Departure {
-                source,
-                step: find_step(time_s),
-                time_s,
-            })))
-        };
-        model.hops = candidates.par_iter().map(measure_hops).collect();
+        loop {
+            model.slot_count = (traffic.period_s / model.get_slot_s()) as usize;
+            model.hops = model.measure_hops(&observers);
+            let long_count = model.hops.as_flattened().iter().filter(|&&delay| delay > MAX_MEDIAN_UNITS).count();
+            if 2 * long_count <= model.hops.len() * WIDTH || model.unit_s >= MAX_UNIT_S {
+                break;
+            }
+            model.unit_s *= 2;
+        }
+        if candidates.len() <= MAX_PEER_COUNT {
+            model.peer_hops = candidates.par_chunks(WIDTH).map(|peers| model.measure_hops(peers)).collect();
+        }
         model
     }
 
-    /// Returns one row per departure, in a single vector.
-    fn measure_delays(&self, departures: &[Departure]) -> Vec<u8> {
-        let distinct_targets = Vec::from_iter(BTreeSet::from_iter(self.targets.iter().copied()));
-        let find_index = |target| distinct_targets.partition_point(|other| other < target);
-        let indexes: Vec<usize> = self.targets.iter().map(find_index).collect();
-        let mut rows = Vec::with_capacity(departures.len() * indexes.len());
-        for batch in departures.chunks(LANE_COUNT) {
-            let sources = std::array::from_fn(|lane| batch.get(lane).map_or(NodeIndex(0), |item| item.source));
-            let starts: Steps = std::array::from_fn(|lane| batch.get(lane).map_or(NEVER, |item| item.step as u32));
-            let arrivals = self.trace.find_arrivals(&sources, &starts, &distinct_targets);
-            for (lane, departure) in batch.iter().enumerate() {
-                rows.extend(indexes.iter().map(
-                    |&index| match self.traffic.visits.get(arrivals[index][lane] as usize) {
-                        _ if distinct_targets[index] == departure.source => 0,
-                        Some(arrival) => round_to_hours(arrival.time_s - departure.time_s),
-                        None => u8::MAX,
-                    },
-                ));
+    fn get_slot_s(&self) -> i64 {
+        SLOT_UNITS as i64 * self.unit_s
+    }
+
+    /// Returns the units from `time_s` until `step`.
+    fn convert_step(&self, time_s: i64, step: u32) -> u8 {
+        let round = |arrival: &PlugIn| u8::try_from((arrival.time_s - time_s + self.unit_s / 2) / self.unit_s).ok();
+        self.traffic.visits.get(step as usize).and_then(round).unwrap_or(u8::MAX)
+    }
+
+    /// Returns the delays to up to [`WIDTH`] `targets`, by column and slot.
+    fn measure_hops(&self, targets: &[NodeIndex]) -> Vec<Delays> {
+        let get_time_s = |slot: usize| slot as i64 * self.get_slot_s();
+        let find_step = |slot| self.traffic.visits.partition_point(|visit| visit.time_s < get_time_s(slot));
+        let start_steps = Vec::from_iter((0..self.slot_count).map(find_step));
+        let mut hops = vec![[0; WIDTH]; self.candidates.len() * self.slot_count];
+        self.trace.visit_arrivals_from_all(targets, &start_steps, |slot, arrivals| {
+            for (rows, &source) in hops.chunks_mut(self.slot_count).zip(&self.candidates) {
+                for ((delay, &step), &target) in rows[slot].iter_mut().zip(&arrivals[source]).zip(targets) {
+                    *delay = if target == source { 0 } else { self.convert_step(get_time_s(slot), step) };
+                }
             }
-        }
-        rows
+        });
+        hops
     }
 
     /// Samples sessions evenly from the visits for which `is_origin` holds.
     pub fn sample_sessions(&self, is_origin: impl Fn(&PlugIn) -> bool) -> Vec<Session> {
-        let describe = |step: usize| {
-            let visit = &self.traffic.visits[step];
-            Departure { source: visit.charger, step, time_s: visit.time_s / SLOT_S * SLOT_S }
-        };
-        let departures = Vec::from_iter(self.traffic.sample_steps(SESSION_COUNT, is_origin).into_iter().map(describe));
-        let deliveries = self.measure_delays(&departures);
-        let rows = departures.iter().zip(deliveries.chunks(self.targets.len()));
-        rows.map(|(item, row)| Session { slot: (item.time_s / SLOT_S) as usize, deliveries: row.to_vec() }).collect()
+        let mut sessions = Vec::new();
+        for steps in self.traffic.sample_steps(SESSION_COUNT, is_origin).chunks(LANE_COUNT) {
+            let get_source =
+                |lane| steps.get(lane).map_or(NodeIndex(0), |&step: &usize| self.traffic.visits[step].charger);
+            let starts: Steps = std::array::from_fn(|lane| steps.get(lane).map_or(NEVER, |&step| step as u32));
+            let arrivals = self.trace.find_arrivals(&std::array::from_fn(get_source), &starts, &self.candidates);
+            sessions.extend(steps.iter().enumerate().map(|(lane, &step)| {
+                let slot = self.traffic.visits[step].time_s / self.get_slot_s();
+                let deliveries = arrivals.iter().map(|steps| self.convert_step(slot * self.get_slot_s(), steps[lane]));
+                let mut session = Session { slot: slot as usize, deliveries: deliveries.collect() };
+                session.deliveries.get_mut(self.columns[get_source(lane)]).into_iter().for_each(|delay| *delay = 0);
+                session
+            }));
+        }
+        sessions
     }
 
     /// Returns the sum of the delays from each session to `candidate`, and from there to each observer.
@@ -158,8 +171,8 @@ impl<'a> LatencyModel<'a> {
         let mut rows = vec![[0; WIDTH]; members.len()];
         let mut total_cost = 0.0;
         for session in sessions {
-            let finals =
-                (!thresholds.has_echo_rule).then(|| self.run_two_exchanges(session, &columns, quorum_rank, &mut rows));
+            let finals = (!thresholds.has_echo_rule && !self.peer_hops.is_empty())
+                .then(|| self.run_two_exchanges(session, &columns, quorum_rank, &mut rows));
             for (row, &voter) in rows.iter_mut().zip(&columns) {
                 *row = self.reach_observers(session, voter, session.deliveries[voter]);
             }
@@ -169,7 +182,7 @@ impl<'a> LatencyModel<'a> {
             total_cost += fast_rows.map(|(votes, weight)| weight * sum_costs(votes, &finals)).sum::<f64>()
                 + fallback_weight * sum_costs(&finals, &finals);
         }
-        (total_cost / (sessions.len().max(1) * WIDTH) as f64).sqrt().sqrt()
+        (total_cost / (sessions.len().max(1) * WIDTH) as f64).sqrt().sqrt() * (self.unit_s / HOUR_S) as f64
     }
 
     /// Returns when each observer hears the accept of `quorum_rank` of `columns`. Overwrites `rows`.
@@ -181,8 +194,10 @@ impl<'a> LatencyModel<'a> {
         rows: &mut [Delays],
     ) -> Delays {
         for (row, &voter) in rows.iter_mut().zip(columns) {
-            let hops = self.get_hops(session, voter, session.deliveries[voter]);
-            row.iter_mut().zip(columns).for_each(|(delay, &member)| *delay = hops[member]);
+            let index = self.find_row_index(session, voter, session.deliveries[voter]);
+            for (delay, &member) in row.iter_mut().zip(columns) {
+                *delay = self.peer_hops[member / WIDTH][index][member % WIDTH];
+            }
             *row = add_delay(*row, session.deliveries[voter]);
         }
         let accepts = sort_from_rank(rows, quorum_rank)[0];
@@ -192,19 +207,15 @@ impl<'a> LatencyModel<'a> {
         sort_from_rank(rows, quorum_rank)[0]
     }
 
-    /// Returns when each observer hears what `column` says `delay` hours after the start of `session`.
+    /// Returns when each observer hears what `column` says `delay` units after the start of `session`.
     #[inline]
     fn reach_observers(&self, session: &Session, column: usize, delay: u8) -> Delays {
-        add_delay(
-            *self.get_hops(session, column, delay).first_chunk().expect("a row starts with WIDTH observers"),
-            delay,
-        )
+        add_delay(self.hops[self.find_row_index(session, column, delay)], delay)
     }
 
     #[inline]
-    fn get_hops(&self, session: &Session, column: usize, delay: u8) -> &[u8] {
-        let slot = (session.slot + usize::from(delay) / SLOT_HOURS) % self.slot_count;
-        &self.hops[column - WIDTH][slot * self.targets.len()..][..self.targets.len()]
+    fn find_row_index(&self, session: &Session, column: usize, delay: u8) -> usize {
+        column * self.slot_count + (session.slot + usize::from(delay) / SLOT_UNITS) % self.slot_count
     }
 }
 
@@ -254,8 +265,4 @@ fn move_maximum_to_end(rows: &mut [Delays]) {
         }
     }
     *last_row = maximum;
-}
-
-fn round_to_hours(duration_s: i64) -> u8 {
-    ((duration_s + HOUR_S / 2) / HOUR_S).try_into().unwrap_or(u8::MAX)
 }

@@ -9,6 +9,7 @@ mod regional;
 mod search;
 mod searched_backbone;
 mod shape;
+mod sides;
 mod summary;
 
 use cowbridge_fba::QuorumSet;

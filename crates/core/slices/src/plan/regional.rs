@@ -11,6 +11,7 @@ use super::nearby::plan_nearby;
 use super::ranking::{list_busiest_chargers, rank_candidates};
 use super::search::search_set;
 use super::shape::Shape;
+use super::sides::{Side, Sides};
 use crate::{QuorumPlan, TrafficHistory, ValleySets};
 
 /// Byzantine chargers that every set tolerates where the roster allows.
@@ -35,38 +36,46 @@ static NO_CHARGERS: BTreeSet<NodeIndex> = BTreeSet::new();
 /// [`EXTRA_BYZANTINE_TOLERANCE`] more; and the busiest 5% of the roster. A small roster gets as much of that as it allows.
 ///
 /// The default set has the same tolerance, and serves valleys without past traffic and valleys that are founded later.
+/// Each set stays on its side of `traffic.roads` wherever that costs no tolerance, or no more than its valley accepts.
 /// With less than a week of history the sets follow the coordinates. Without those, the default set serves all valleys.
 pub fn plan_regional(traffic: &TrafficHistory, valley_tolerance: usize) -> QuorumPlan {
     let charger_count = traffic.valleys.len();
     let (valleys, busiest_chargers) = (rank_candidates(traffic), BTreeSet::from_iter(list_busiest_chargers(traffic)));
     let eligible_chargers = Vec::from_iter(interleave_valleys(&valleys));
-    let shape = choose_shape(traffic, &eligible_chargers, &busiest_chargers, valley_tolerance);
-    let has_choice = eligible_chargers.len() > shape.member_count;
+    let Sides { default_side, valley_sides, valley_cap } =
+        Sides::new(traffic, &eligible_chargers, &busiest_chargers, valley_tolerance);
+    let has_choice = valley_sides.iter().any(|side| eligible_chargers.len() > side.shape.member_count);
     let Some(periodic_traffic) = traffic.repeat_last_period().filter(|_| has_choice) else {
-        let default_set = shape.build_set(&shape.select_members(&eligible_chargers));
+        let shape = &default_side.shape;
+        let default_set = shape.build_set(&shape.select_members(&default_side.select_chargers(&eligible_chargers)));
         let nearby = has_choice.then(|| plan_nearby(traffic, valley_tolerance, &ValleySets::new()).plan.valley_sets);
         return QuorumPlan { valley_sets: nearby.unwrap_or_default(), ..vec![default_set; charger_count].into() };
     };
-    let candidates = Vec::from_iter(valleys.iter().flat_map(|chargers| shortlist_candidates(&shape, chargers)));
-    let model = LatencyModel::new(&periodic_traffic, charger_count, &candidates);
-    let default_set = search_set(&model, &shape, &model.sample_sessions(|_| true), &candidates);
+    let shortlist = |chargers| shortlist_candidates(valley_cap, &busiest_chargers, chargers);
+    let candidates = Vec::from_iter(valleys.iter().map(Vec::as_slice).flat_map(shortlist));
+    let (model, candidates) = (LatencyModel::new(&periodic_traffic, charger_count, &candidates), &candidates);
+    let search_side =
+        |side: &Side, sessions: &[_]| search_set(&model, &side.shape, sessions, &side.select_chargers(candidates));
+    let all_sessions = model.sample_sessions(|_| true);
+    let default_set = search_side(&default_side, &all_sessions);
     let plan_valley = |(valley, name): (usize, &String)| {
-        let sessions = model.sample_sessions(|visit| shape.get_valley(visit.charger) as usize == valley);
-        let set =
-            if sessions.is_empty() { default_set.clone() } else { search_set(&model, &shape, &sessions, &candidates) };
+        let sessions = model.sample_sessions(|visit| traffic.valleys[visit.charger] as usize == valley);
+        let set = search_side(&valley_sides[valley], if sessions.is_empty() { &all_sessions } else { &sessions });
         (name.clone(), set.into())
     };
     let valley_sets = traffic.valley_names.par_iter().enumerate().map(plan_valley).collect();
     QuorumPlan { valley_sets, ..vec![default_set; charger_count].into() }
 }
 
-/// Returns the shape that comes nearest to the target tolerance with `candidates`.
+/// Returns the shape that comes nearest to the target tolerance with `candidates`, or `None` if they cannot fill one
+/// that tolerates `min_faulty_count`.
 pub(super) fn choose_shape<'a>(
     traffic: &'a TrafficHistory,
     candidates: &[NodeIndex],
     busiest_chargers: &'a BTreeSet<NodeIndex>,
     valley_tolerance: usize,
-) -> Shape<'a> {
+    min_faulty_count: usize,
+) -> Option<Shape<'a>> {
     let mut shapes = Vec::new();
     for faulty_count in 0..=REGIONAL_BYZANTINE_TOLERANCE {
         let member_count = (3 * faulty_count + 1 + 2 * SPARE_COUNT).max(4 * faulty_count + 1 + 2 * ECHO_SPARE_COUNT);
@@ -79,7 +88,7 @@ pub(super) fn choose_shape<'a>(
         }
     }
     // With one large valley and three tiny ones, tolerating a valley would leave 3 of 4. That is not worth it.
-    let min_faulty_count = shapes.iter().map(|shape| shape.faulty_count).max().unwrap_or(0).div_ceil(2);
+    let min_faulty_count = shapes.iter().map(|shape| shape.faulty_count).max()?.div_ceil(2).max(min_faulty_count);
     let rank_shape = |shape: &Shape| {
         let valley_count = (shape.faulty_count / shape.members_per_valley).min(valley_tolerance);
         let extra_count = (shape.faulty_count - valley_count * shape.members_per_valley).min(EXTRA_BYZANTINE_TOLERANCE);
@@ -89,15 +98,11 @@ pub(super) fn choose_shape<'a>(
         (tolerance, shape.member_count, shape.members_per_valley)
     };
     let shapes = shapes.into_iter().filter(|shape| shape.faulty_count >= min_faulty_count);
-    shapes.max_by_key(rank_shape).expect("one candidate fills a shape with faulty_count=0")
+    shapes.max_by_key(rank_shape)
 }
 
 /// Returns the best of one valley's ranked `chargers`, with enough of both kinds to fill the valley's cap.
-fn shortlist_candidates(shape: &Shape, chargers: &[NodeIndex]) -> Vec<NodeIndex> {
-    let (busiest, others): (Vec<NodeIndex>, Vec<_>) =
-        chargers.iter().partition(|id| shape.busiest_chargers.contains(id));
-    [busiest, others]
-        .into_iter()
-        .flat_map(|kind| kind.into_iter().take(shape.members_per_valley + EXTRA_CANDIDATE_COUNT))
-        .collect()
+fn shortlist_candidates(cap: usize, busiest_chargers: &BTreeSet<NodeIndex>, chargers: &[NodeIndex]) -> Vec<NodeIndex> {
+    let (busiest, others): (Vec<NodeIndex>, Vec<_>) = chargers.iter().partition(|id| busiest_chargers.contains(id));
+    [busiest, others].into_iter().flat_map(|kind| kind.into_iter().take(cap + EXTRA_CANDIDATE_COUNT)).collect()
 }

@@ -6,7 +6,10 @@ use std::fmt;
 use cowbridge_fba::{NodeIndex, QuorumSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Limit, LimitSummary, PlanTolerance, QuorumPlan, Stage, Tolerance, TrafficHistory, VotingRules};
+use crate::{
+    Limit, LimitSummary, PlanTolerance, QuorumPlan, RoadImpact, Stage, Tolerance, TrafficHistory, VotingRules,
+    assess_roads,
+};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct PlanSummary {
@@ -30,6 +33,7 @@ pub struct PlanSummary {
     pub replacement_slack: usize,
     /// The limit on past traffic, without faults. `None` with less than a week of history.
     pub expected_finality: Option<LimitSummary>,
+    pub roads: Vec<RoadImpact>,
 }
 
 impl PlanSummary {
@@ -56,6 +60,7 @@ impl PlanSummary {
             fast_threshold: tolerance.fast_threshold,
             replacement_slack: tolerance.replacement_slack,
             expected_finality: limit.map(|limit| limit.summarize_delays(Stage::Finality)),
+            roads: assess_roads(plan, traffic),
         })
     }
 }
@@ -87,6 +92,7 @@ impl fmt::Display for PlanSummary {
             writeln!(formatter, "Validators in a fast quorum: {threshold}")?;
         }
         writeln!(formatter, "Silent validators with which replacement grants work: {}", self.replacement_slack)?;
+        self.roads.iter().try_for_each(|impact| writeln!(formatter, "{impact}"))?;
         match self.expected_finality {
             Some(summary) => {
                 let [p50, p99] = summary.format_hours();

@@ -5,3 +5,4 @@ mod limit;
 mod nearby;
 mod plans;
 mod random_systems;
+mod roads;

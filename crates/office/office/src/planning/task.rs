@@ -83,7 +83,7 @@ impl PlanningTask {
         Ok(Proposal(self.select_sets(&plan_nearby(&traffic, self.valley_tolerance, &current_sets))))
     }
 
-    fn select_sets(&self, NearbyPlan { plan, time_ratios }: &NearbyPlan) -> Vec<ProposedSet> {
+    fn select_sets(&self, NearbyPlan { plan, time_ratios, .. }: &NearbyPlan) -> Vec<ProposedSet> {
         let sets = self.roster.extract_sets(plan);
         let propose_set = |state: &ValleyState| {
             let quorum_set = sets.get(&*state.valley)?;

@@ -1,7 +1,8 @@
 //! Hours from receipt to finality, over (sampled session, surviving honest charger) pairs.
 
 use cowbridge_ids::ChargerId;
-use cowbridge_slices::{FINALITY_EXCHANGE_COUNT, QuorumPlan, SCP_EXCHANGE_COUNT, Stage, compute_limit};
+use cowbridge_scenario::Road;
+use cowbridge_slices::{FINALITY_EXCHANGE_COUNT, QuorumPlan, RoadSides, SCP_EXCHANGE_COUNT, Stage, compute_limit};
 use serde::Serialize;
 
 use super::{Distribution, compute_ratio, convert_to_hours};
@@ -30,10 +31,19 @@ pub struct TimeToFinality {
     pub to_last_charger_hours: Distribution,
     /// Until the entry is both final and applied to the accounts. `None` for a record without `applied.csv`.
     pub applied_hours: Option<Distribution>,
+    pub roads: Vec<RoadDelays>,
     /// The least visited first.
     pub chargers: Vec<ChargerDelays>,
     #[serde(skip)]
     pub sessions: Vec<SessionDelays>,
+}
+
+/// Over the pairs on one side of a road. See [`RoadSides::has_pair`].
+#[derive(Clone, Debug, Serialize)]
+pub struct RoadDelays {
+    pub road: String,
+    pub larger_side_hours: Distribution,
+    pub smaller_side_hours: Distribution,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -102,9 +112,22 @@ pub fn measure_finality(run: &Run, plan: &QuorumPlan) -> TimeToFinality {
         to_median_charger_hours: sessions.iter().map(|session| session.median_hours).collect(),
         to_last_charger_hours: sessions.iter().map(|session| session.last_hours).collect(),
         applied_hours: (!run.record.applied.is_empty()).then(|| applied_hours.collect()),
+        roads: run.scenario.roads.iter().map(|road| measure_road(run, road)).collect(),
         chargers,
         sessions,
     }
+}
+
+fn measure_road(run: &Run, road: &Road) -> RoadDelays {
+    let sides = &RoadSides::new(run.scenario, road);
+    let [larger_side_hours, smaller_side_hours] = [true, false].map(|is_larger| {
+        let hours = run.sampled_sessions.iter().flat_map(|session| {
+            let pairs = iterate_delay_hours(session).zip(&run.survivors);
+            pairs.filter(move |pair| sides.has_pair(is_larger, session.contact_index, *pair.1)).map(|pair| pair.0)
+        });
+        hours.collect()
+    });
+    RoadDelays { road: road.name.clone(), larger_side_hours, smaller_side_hours }
 }
 
 fn iterate_delay_hours<'a>(session: &'a SampledSession) -> impl Iterator<Item = f64> + 'a {

@@ -213,6 +213,10 @@ impl Report {
             }
             headlines.insert(1, ("Certification, p50 / p99", format_hours(&certification.measured_hours), detail));
         }
+        headlines.extend(finality.roads.iter().map(|it| {
+            let detail = format!("of {}; smaller side {}", it.road, format_hours(&it.smaller_side_hours));
+            ("Larger side, p50 / p99", format_hours(&it.larger_side_hours), detail)
+        }));
         headlines.extend(self.describe_release_spread());
         headlines
     }

@@ -61,6 +61,7 @@ pub fn build_run() -> (Scenario, RunRecord) {
         |index| Charger { id: format!("C{index}"), valley: "V".into(), latitude: None, longitude: None };
     let scenario = Scenario {
         online_contacts: Vec::new(),
+        roads: Vec::new(),
         chargers: (0..5).map(build_charger).collect(),
         driver_ids: vec!["D0".into(), "D1".into(), "D2".into()],
         contacts,
