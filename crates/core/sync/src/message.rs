@@ -101,6 +101,8 @@ pub enum Message {
     ReissuedSegments(#[serde(with = "serde_bytes")] Vec<u8>),
     /// The sequence numbers of sessions to stop besides [`AccountQuery::stop`]. It precedes that query, and has no answer.
     Stops(Vec<u32>),
+    /// From a phone, in place of the `Shortfall` of a [busy](crate::Summary::is_busy) charger.
+    TransientShortfall(Shortfall),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -148,6 +150,7 @@ impl Message {
             | Self::Summary(_)
             | Self::KeyPositions(_)
             | Self::Shortfall(_)
+            | Self::TransientShortfall(_)
             | Self::RecordRequest(_) => Item::Summary,
             Self::Statement(_) | Self::CodedStatement(_) => Item::Statements,
             Self::Records(_) | Self::KeyDelivery(_) => Item::Records,

@@ -26,6 +26,8 @@ pub const MAX_PRIORITY_LOG_COUNT: usize = 8;
 const DEFERS_RECORDS_TAG: u32 = 1;
 /// The tag of [`Summary::public_digest`].
 const PUBLIC_DIGEST_TAG: u32 = 2;
+/// The tag of [`Summary::is_busy`].
+const IS_BUSY_TAG: u32 = 3;
 
 /// Chosen by the charger for one contact.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
@@ -95,6 +97,8 @@ pub struct Summary {
     /// From a low-traffic charger: it finalizes entries without the records that they cite, and its own log waits for
     /// none. Entries are then worth more to it than records that are not urgent.
     pub defers_records: bool,
+    /// From a charger: it has a visitor every few hours, so a report of its shortfall is soon repeated or obsolete.
+    pub is_busy: bool,
     /// From a charger. See [`compute_public_digest`](crate::compute_public_digest).
     pub public_digest: Option<[u8; 8]>,
     /// From a phone: where, in 256ths of all valleys, those start that it prefers when it cannot carry all.
@@ -199,8 +203,10 @@ impl Summary {
     /// A phone's summary is coded against the `reference` that the charger has just sent; a charger's has none.
     pub fn encode(&self, reference: Option<&Summary>) -> Box<WireSummary> {
         let mut extensions = self.extensions.clone();
-        if self.defers_records {
-            extensions = extensions.with_field(DEFERS_RECORDS_TAG, &()).expect("the own extensions are short");
+        for (tag, is_set) in [(DEFERS_RECORDS_TAG, self.defers_records), (IS_BUSY_TAG, self.is_busy)] {
+            if is_set {
+                extensions = extensions.with_field(tag, &()).expect("the own extensions are short");
+            }
         }
         if let Some(digest) = &self.public_digest {
             extensions = extensions.with_field(PUBLIC_DIGEST_TAG, digest).expect("the own extensions are short");
@@ -243,6 +249,7 @@ impl Summary {
             out_of_order_blocks: wire.out_of_order_blocks,
             is_low_traffic: wire.is_low_traffic,
             defers_records: wire.extensions.read_field::<()>(DEFERS_RECORDS_TAG).is_some(),
+            is_busy: wire.extensions.read_field::<()>(IS_BUSY_TAG).is_some(),
             public_digest: wire.extensions.read_field(PUBLIC_DIGEST_TAG),
             partition: wire.partition,
             extensions: wire.extensions,

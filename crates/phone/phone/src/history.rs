@@ -13,8 +13,8 @@ use cowbridge_sync::{
 use crate::relay::Relay;
 use crate::upload_plan::Recipient;
 
-/// A typical top-up, as the cache counts it.
-const STORED_RECORD_BYTES: usize = 128;
+/// A typical top-up without its signature, as the cache counts it.
+const STORED_RECORD_BYTES: usize = 72;
 /// A phone whose cache is full takes a random sample of old data at one of this many contacts.
 const SAMPLE_CONTACT_COUNT: usize = 8;
 /// Such a sample has this fraction of the window in entries, and of the cache's limit in records.
@@ -39,12 +39,13 @@ fn slice_runs(
 }
 
 impl Relay {
-    /// Returns what the last charger lacked, or else a lagging one, although this phone had uploaded what it could.
+    /// Returns what the last charger lacked, or else a lagging one, although this phone had uploaded what it could, and
+    /// whether that charger is busy.
     pub(crate) fn report_shortfall(
         &self,
         Recipient { charger, summary, salt, .. }: Recipient,
         logs: impl Iterator<Item = ChargerId> + Clone,
-    ) -> Option<Shortfall> {
+    ) -> Option<(Shortfall, bool)> {
         let latest = self.visits.get_latest().filter(|visit| visit.charger != charger).map(|visit| (visit, false));
         let lagging = self.visits.select_lagging(charger, salt).filter(|visit| visit.is_recent());
         let mut reports = latest.into_iter().chain(lagging.map(|visit| (visit, true))).map(|(visit, is_lagging)| {
@@ -60,10 +61,10 @@ impl Relay {
             missing.remove(visit.find_record_end().max(evicted_end).min(RecordNumber::MAX - 1)..RecordNumber::MAX);
             let records = missing.intersection(&summary.records).take(MAX_SHORTFALL_RUN_COUNT).collect();
             let logs = logs.filter_map(find_shortfall).take(MAX_SHORTFALL_LOG_COUNT).collect();
-            Shortfall { records: RecordRanges::new(&records), logs, evicted_end }
+            (Shortfall { records: RecordRanges::new(&records), logs, evicted_end }, visit.is_busy)
         });
         let (first, second) = (reports.next(), reports.next());
-        let mut reports = Vec::from_iter(first.into_iter().chain(second).filter(|report| !report.is_empty()));
+        let mut reports = Vec::from_iter(first.into_iter().chain(second).filter(|(report, _)| !report.is_empty()));
         salt.derive_salt("report").rotate_items(&mut reports);
         reports.pop()
     }
@@ -82,7 +83,7 @@ impl Relay {
         };
         // Eviction leaves half of the cache to old records, so the phone does not fetch these again and again.
         let reported = shortfall.records.decode_set().unwrap_or_default();
-        let reported = slice_runs(reported.into_iter(), 0, max_bytes / 3 / STORED_RECORD_BYTES).collect();
+        let reported = slice_runs(reported.into_iter(), 0, max_bytes / 2 / STORED_RECORD_BYTES).collect();
         let mut records = RecordSet::from_iter(list_uncached(&reported));
         let salt = salt.derive_salt("record sample");
         let sample_bytes = match (max_bytes / 2).saturating_sub(self.records.count_bytes()) {

@@ -4,10 +4,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use cowbridge_protocol::{Directory, RECORD_CHAIN_LENGTH, Record, RecordMap, RecordNumber};
+use cowbridge_protocol::{Directory, RECORD_CHAIN_LENGTH, Record, RecordMap, RecordNumber, Signature};
 use cowbridge_sync::RecordSet;
 
 use crate::CacheLimits;
+
+/// Returns an upper bound on the bytes of `record` in a file. Most records arrive in runs, without their signatures.
+pub(crate) fn measure_record(record: &Record) -> usize {
+    record.value.measure_stored_bytes() - if record.signature.is_some() { 0 } else { size_of::<Signature>() }
+}
 
 #[derive(Default)]
 pub(crate) struct RecordCache {
@@ -89,7 +94,7 @@ impl RecordCache {
     pub fn insert_record(&mut self, record: &Arc<Record>, directory: &Directory) {
         let number = record.value.number;
         if self.records.insert_record(record, directory) {
-            self.byte_count += record.value.measure_stored_bytes();
+            self.byte_count += measure_record(record);
             self.numbers.insert(number..number + 1);
             if record.value.is_urgent() {
                 self.urgent.insert_record(record, self.limits.urgent_record_bytes);
@@ -120,7 +125,7 @@ impl RecordCache {
             && let Some(first_number) = self.arrival_order.remove(index)
         {
             self.byte_count -=
-                self.records.list_chain(first_number).map(|record| record.value.measure_stored_bytes()).sum::<usize>();
+                self.records.list_chain(first_number).map(|record| measure_record(record)).sum::<usize>();
             self.records.remove_chain(first_number);
             let end = first_number.saturating_add(RECORD_CHAIN_LENGTH);
             self.numbers.remove(first_number..end);
@@ -161,7 +166,7 @@ mod tests {
     #[test]
     fn newest_urgent_records_outlast_their_chains_and_a_reload() {
         let cache =
-            create_cache((0..100_000).map(|number| build_record(number, if number < 2_000 { 256 } else { 30 })));
+            create_cache((0..120_000).map(|number| build_record(number, if number < 2_000 { 256 } else { 30 })));
         let all_numbers = RecordSet::from_iter(Some(0..RecordNumber::MAX));
         assert!(cache.get_record(1_999).is_none());
         for cache in [&cache, &create_cache(cache.list_records().cloned())] {

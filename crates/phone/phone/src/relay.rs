@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use cowbridge_ledger::Chain;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Directory, RecordNumber, Segment, SegmentWriter, prefetch_value};
-use cowbridge_sync::{DEFAULT_WINDOW_BYTES, KeyPageCache, RequestedHead, StatementCache};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, KeyPageCache, RequestedHead, StatementCache, Summary};
 
 use crate::Phone;
 use crate::evidence_cache::EvidenceCache;
@@ -14,11 +14,12 @@ use crate::relay_store::RelayStore;
 use crate::release_cache::ReleaseCache;
 use crate::visits::Visits;
 
-/// With statements, evidence and branches, a cache of the default limits stays below 32 MB.
+/// With statements, evidence and branches, a cache of the default limits stays below 34 MB.
 #[derive(Clone, Copy, Debug)]
 pub struct CacheLimits {
     pub segment_bytes: usize,
-    /// By default about two weeks of a full-size cooperative, like the entries that cite these records.
+    /// By default about 100,000 top-ups. The older half then fills a window, so a first-time visitor can use all of one
+    /// for a charger that lacks old records.
     pub record_bytes: usize,
     /// By default about 1,400 revocations.
     pub urgent_record_bytes: usize,
@@ -30,7 +31,7 @@ impl CacheLimits {
         let window_bytes = window_bytes as usize;
         Self {
             segment_bytes: 10 * window_bytes,
-            record_bytes: 5 * window_bytes / 2,
+            record_bytes: 7 * window_bytes / 2,
             urgent_record_bytes: window_bytes / 4,
         }
     }
@@ -123,15 +124,23 @@ impl Relay {
 
     /// Makes room for `incoming_bytes`, first by dropping authorizations. Then each log gives up its oldest blocks in
     /// proportion to its size; what a lagging charger lacks goes last. Returns the chains as they were, if it has changed them.
-    pub fn evict_segments(&mut self, incoming_bytes: usize, directory: &Directory) -> Option<Vec<Arc<Chain>>> {
+    pub fn evict_segments(
+        &mut self,
+        incoming_bytes: usize,
+        directory: &Directory,
+        peer: &Summary,
+    ) -> Option<Vec<Arc<Chain>>> {
         let target_bytes = self.get_limits().segment_bytes.saturating_sub(incoming_bytes);
         if self.chain_bytes <= target_bytes {
             return None;
         }
         let old_chains = self.chains.clone();
         // They are three quarters of the bytes, and history is what lets a visitor help a charger that is weeks behind.
-        for chain in &mut self.chains {
-            let length = chain.get_end().saturating_sub(AUTHORIZED_ENTRY_COUNT);
+        for (log, chain) in ChargerId::enumerate(&mut self.chains) {
+            // The peer would send the entries whose authorizations it relays again, at every contact.
+            let position = Some(peer.get_log(log)).filter(|position| position.requests_authorizations);
+            let floor = position.map_or(u32::MAX, |position| position.claimed_length);
+            let length = chain.get_end().saturating_sub(AUTHORIZED_ENTRY_COUNT).min(floor);
             if chain.has_authorizations_until(length) {
                 chain.edit_suffix(0, directory, |chain| chain.strip_until(length));
             }

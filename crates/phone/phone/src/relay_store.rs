@@ -7,6 +7,7 @@
 mod chain_changes;
 mod partition;
 mod version_1;
+mod version_2;
 
 use std::sync::Arc;
 
@@ -22,7 +23,7 @@ use crate::evidence_cache::EvidenceCache;
 use crate::visits::Visits;
 use crate::{Phone, PhoneError, Region};
 
-const RELAY_VERSION: u16 = 2;
+const RELAY_VERSION: u16 = 3;
 const RELAY_FILE: &str = "relay";
 /// A second copy of the public records. Without an enrolment the wallet takes its credit at that charger for stranded,
 /// so they must outlive the cache.
@@ -145,6 +146,7 @@ impl Phone {
         }))?;
         let result = match load_value(&*self.disk, RELAY_FILE, RELAY_VERSION) {
             Err(StorageError::UnsupportedVersion { found: 1, .. }) => self.load_relay_version_1(),
+            Err(StorageError::UnsupportedVersion { found: 2, .. }) => self.load_relay_version_2(),
             result => result.map(|register| register.into_iter().for_each(|register| self.apply_register(register))),
         };
         Ok(ignore_damage(result)?)

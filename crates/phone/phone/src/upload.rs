@@ -54,10 +54,14 @@ impl Relay {
         let (Recipient { charger, summary, salt, .. }, window_bytes) = (recipient, link.get_window_bytes());
         self.statements.merge_interest(&summary.statements, time);
         self.merge_requested_heads(&summary.requested_heads, salt);
-        let old_chains = self.evict_segments(window_bytes, directory);
+        let old_chains = self.evict_segments(window_bytes, directory, summary);
         let mut own_summary = self.summarize(directory, recipient, window_bytes, time);
         let mut request = self.request_records(directory, recipient, &own_summary);
         let report = self.report_shortfall(recipient, order_logs(directory.get_valleys(), salt));
+        let report = report.map(|(shortfall, is_busy)| match is_busy && link.get_wire_version() > Some(3) {
+            true => Message::TransientShortfall(shortfall),
+            false => Message::Shortfall(shortfall),
+        });
         // The oldest blocks may have been fetched for this very charger, so the upload still has them.
         let kept_chains = old_chains.map(|chains| std::mem::replace(&mut self.chains, chains));
         let is_bandwidth_limited = self.is_bandwidth_limited(summary, window_bytes);
@@ -78,7 +82,7 @@ impl Relay {
         opening_messages.iter().for_each(|message| _ = sender.send_message(message));
         self.exchange_keys(&mut sender, directory, recipient, is_bandwidth_limited);
         let request = (request != RecordRequest::default()).then_some(Message::RecordRequest(request));
-        let report = report.filter(|_| !is_bandwidth_limited).map(Message::Shortfall);
+        let report = report.filter(|_| !is_bandwidth_limited);
         sender.limit_bytes(LIMITS.history_requests.scale_bytes(window_bytes), |sender| {
             request.iter().chain(&report).for_each(|message| _ = sender.send_message(message));
         });
@@ -155,7 +159,12 @@ impl Relay {
         // Other visitors close a busy charger's small lag long before this phone returns.
         let needs_help = (summary.is_low_traffic || summary.is_far_behind(window_bytes))
             && sent_counts.fold(0, u32::saturating_add) < summary.lag_entry_count.saturating_mul(4);
-        self.visits.record(charger, &lengths, records, if needs_help { summary.lag_entry_count } else { 0 });
+        let lag_entry_count = if needs_help { summary.lag_entry_count } else { 0 };
+        for (log, _) in ChargerId::enumerate(&summary.logs).filter(|(_, position)| position.is_closed) {
+            // The charger refuses these entries, so nobody should fetch them for it.
+            lengths[log] = lengths[log].max(self.get_chain(log).get_end());
+        }
+        self.visits.record(charger, &lengths, records, lag_entry_count, summary.is_busy);
         link.send(&own_summary)
     }
 
@@ -260,7 +269,7 @@ impl Relay {
             |requested: &RequestedHead| summary.requested_heads.iter().any(|other| other.claim == requested.claim);
         let lagging = self.visits.select_lagging(charger, salt);
         let served = Vec::from_iter(
-            lagging.map_or_else(|| Vec::from_iter(self.visits.list_others(charger)), |visit| vec![visit]),
+            lagging.map_or_else(|| Vec::from_iter(self.visits.list_current(charger)), |visit| vec![visit]),
         );
         let order =
             charger.into_iter().chain(order_logs(directory.get_valleys(), salt).filter(|&log| Some(log) != charger));

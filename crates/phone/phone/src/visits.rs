@@ -46,6 +46,8 @@ pub(crate) struct Visit {
     pub lag_entry_count: u32,
     /// Recent visits, decayed: [`VISIT_WEIGHT`] each.
     pub weight: u32,
+    /// See [`Summary::is_busy`](cowbridge_sync::Summary::is_busy).
+    pub is_busy: bool,
 }
 
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -77,7 +79,14 @@ impl Visit {
 }
 
 impl Visits {
-    pub fn record(&mut self, charger: Option<ChargerId>, lengths: &[u32], records: RecordSet, lag_entry_count: u32) {
+    pub fn record(
+        &mut self,
+        charger: Option<ChargerId>,
+        lengths: &[u32],
+        records: RecordSet,
+        lag_entry_count: u32,
+        is_busy: bool,
+    ) {
         self.0.iter_mut().for_each(|visit| visit.weight -= visit.weight.div_ceil(16));
         // One visit expires after about 50 contacts. A tampered charger can claim to lack the whole ledger.
         self.0.retain(|visit| visit.weight > 0);
@@ -85,14 +94,20 @@ impl Visits {
         self.0.sort_by_key(|visit| std::cmp::Reverse(visit.weight));
         self.0.truncate(MAX_VISIT_COUNT - 1);
         let (lengths, records) = (CompactLengths::from(lengths), records.into());
-        self.0.push(Visit { charger, lengths, records, lag_entry_count, weight: old_weight + VISIT_WEIGHT });
+        self.0.push(Visit { charger, lengths, records, lag_entry_count, weight: old_weight + VISIT_WEIGHT, is_busy });
     }
 
     pub fn get_latest(&self) -> Option<&Visit> {
         self.0.last()
     }
 
-    pub fn list_others(&self, current: Option<ChargerId>) -> impl Iterator<Item = &Visit> + Clone {
+    /// Lists the visits that still tell what a charger lacks. Others have long since supplied a busy one, and a full cache
+    /// would fetch the same old entries for it after every eviction.
+    pub fn list_current(&self, current: Option<ChargerId>) -> impl Iterator<Item = &Visit> {
+        self.list_others(current).filter(|visit| !visit.is_busy || visit.is_recent())
+    }
+
+    fn list_others(&self, current: Option<ChargerId>) -> impl Iterator<Item = &Visit> + Clone {
         self.0.iter().filter(move |visit| visit.charger != current)
     }
 
@@ -114,10 +129,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_a_busy_chargers_visit_becomes_obsolete() {
+        for (is_busy, later_count, expected_count) in [(true, 5, 1), (true, 15, 0), (false, 15, 1)] {
+            let mut visits = Visits::default();
+            visits.record(Some(ChargerId(0)), &[], RecordSet::new(), 0, is_busy);
+            (0..later_count).for_each(|_| visits.record(None, &[], RecordSet::new(), 0, true));
+            assert_eq!(
+                visits.list_current(None).count(),
+                expected_count,
+                "is_busy={is_busy}, later_count={later_count}"
+            );
+        }
+    }
+
+    #[test]
     fn visit_keeps_the_encoding_and_the_gaps_of_its_record_set() {
         for runs in [vec![], vec![0..5, 9..300], vec![3..4, 1 << 40..RecordNumber::MAX]] {
             let (records, mut visits) = (RecordSet::from_iter(runs), Visits::default());
-            visits.record(None, &[], records.clone(), 0);
+            visits.record(None, &[], records.clone(), 0, false);
             let visit: Visit = decode(&encode(&visits.0[0])).unwrap();
             assert_eq!(encode(&visit.records), encode(&records));
             assert!(visit.list_missing_records().eq(records.gaps(&(0..RecordNumber::MAX))), "records={records:?}");

@@ -255,6 +255,7 @@ fn build_vectors() -> Vec<Value> {
     let records = RecordRanges::new(&RecordSet::from_iter([3..5, 9..10]));
     let shortfall = Shortfall { records: records.clone(), logs: vec![(ChargerId(2), 300)], evicted_end: 64 };
     vectors.add_vector("message: shortfall", &shortfall, encode(&Message::Shortfall(shortfall.clone())));
+    vectors.add_message("transient shortfall", Message::TransientShortfall(shortfall));
     let request = RecordRequest { optional_records: records, public_records: Some(RecordRanges::default()) };
     vectors.add_vector("message: record request", &request, encode(&Message::RecordRequest(request.clone())));
     vectors.0

@@ -85,8 +85,14 @@ impl Gossip {
         self.arrivals.record(replica, time);
     }
 
-    pub fn receive_shortfall(&mut self, report: Shortfall, replica: &Replica, time: i64) -> Result<(), DecodeError> {
-        self.shortfalls.insert_report(report, replica, &self.arrivals, time)
+    pub fn receive_shortfall(
+        &mut self,
+        report: Shortfall,
+        is_transient: bool,
+        replica: &Replica,
+        time: i64,
+    ) -> Result<(), DecodeError> {
+        self.shortfalls.insert_report(report, is_transient, replica, &self.arrivals, time)
     }
 
     /// Returns what to ask the visitor to fetch for another charger.

@@ -11,16 +11,26 @@ use crate::Replica;
 const MAX_SHORTFALL_COUNT: usize = 8;
 /// It has to last until the next visitor of the quietest charger sets out. Nobody reports that a shortfall has ended.
 const LIFETIME_S: u64 = 40 * 86_400;
+/// A busy charger's visitors repeat its shortfall for as long as it lasts. A phone with a full cache fetches a shortfall
+/// again at every contact, so one that outlives its cause takes up to half of each download.
+const TRANSIENT_LIFETIME_S: u64 = 86_400;
 
-/// Each with the time of its last report, newest first.
+struct Report {
+    shortfall: Shortfall,
+    time: i64,
+    lifetime_s: u64,
+}
+
+/// Newest first.
 #[derive(Default)]
-pub(super) struct Shortfalls(VecDeque<(i64, Shortfall)>);
+pub(super) struct Shortfalls(VecDeque<Report>);
 
 impl Shortfalls {
     /// Keeps the part of `report` that this node holds, and that a phone would not take from it anyway.
     pub fn insert_report(
         &mut self,
         report: Shortfall,
+        is_transient: bool,
         replica: &Replica,
         arrivals: &Arrivals,
         time: i64,
@@ -38,17 +48,50 @@ impl Shortfalls {
             .filter(|run| run.start < evicted_end || !replica.is_recent_record(run.start));
         let shortfall = Shortfall { records: RecordRanges::new(&RecordSet::from_iter(old_runs)), logs, evicted_end: 0 };
         if !shortfall.is_empty() {
-            self.0.retain(|(_, other)| *other != shortfall);
-            self.0.truncate(MAX_SHORTFALL_COUNT - 1);
-            self.0.push_front((time, shortfall));
+            let lifetime_s = if is_transient { TRANSIENT_LIFETIME_S } else { LIFETIME_S };
+            self.push_report(Report { shortfall, time, lifetime_s });
         }
         Ok(())
     }
 
+    /// A full list drops its oldest transient report, or else its oldest.
+    fn push_report(&mut self, report: Report) {
+        self.0.retain(|other| (&other.shortfall, other.lifetime_s) != (&report.shortfall, report.lifetime_s));
+        if self.0.len() == MAX_SHORTFALL_COUNT {
+            let index = self.0.iter().rposition(|other| other.lifetime_s == TRANSIENT_LIFETIME_S);
+            self.0.remove(index.unwrap_or(MAX_SHORTFALL_COUNT - 1));
+        }
+        self.0.push_front(report);
+    }
+
     /// Returns the newest one at half of the contacts, and else a random one.
     pub fn select_shortfall(&mut self, salt: &Salt, time: i64) -> Option<&Shortfall> {
-        self.0.retain(|(report_time, _)| report_time.abs_diff(time) <= LIFETIME_S);
+        self.0.retain(|report| report.time.abs_diff(time) <= report.lifetime_s);
         let index = salt.derive_salt("shortfall").select_index(2 * self.0.len());
-        self.0.get(index).or(self.0.front()).map(|(_, shortfall)| shortfall)
+        self.0.get(index).or(self.0.front()).map(|report| &report.shortfall)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_report(length: u32, lifetime_s: u64) -> Report {
+        Report {
+            shortfall: Shortfall { logs: vec![(ChargerId(0), length)], ..Shortfall::default() },
+            time: 0,
+            lifetime_s,
+        }
+    }
+
+    #[test]
+    fn transient_reports_expire_first_and_displace_no_lasting_one() {
+        let mut shortfalls = Shortfalls::default();
+        shortfalls.push_report(build_report(0, LIFETIME_S));
+        (1..20).for_each(|length| shortfalls.push_report(build_report(length, TRANSIENT_LIFETIME_S)));
+        for (day, expected_length) in [(1, Some(19)), (2, Some(0)), (40, Some(0)), (41, None)] {
+            shortfalls.select_shortfall(&Salt::default(), day * 86_400);
+            assert_eq!(shortfalls.0.front().map(|report| report.shortfall.logs[0].1), expected_length, "day={day}");
+        }
     }
 }

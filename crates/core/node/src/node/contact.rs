@@ -201,6 +201,7 @@ impl Contact {
     }
 
     fn handle_message(&mut self, node: &mut Node, message: Message, time: i64) -> Result<Option<Event>, ContactError> {
+        let is_transient = matches!(message, Message::TransientShortfall(_));
         match (&self.phase, message) {
             (Phase::Sale | Phase::Upload(_), Message::Records(records)) => {
                 self.invalid_signature_count += node.receive_records(records, time)?;
@@ -242,9 +243,11 @@ impl Contact {
                 receipts.iter().try_for_each(|receipt| tolerate_unknown_charger(node.receive_receipt(receipt)))?;
             }
             (Phase::Upload(_), Message::KeyPositions(keys)) => self.phone_keys = KeyPosition::check_limits(keys)?,
-            (Phase::Upload(_), Message::Shortfall(report)) if !self.has_shortfall_report => {
+            (Phase::Upload(_), Message::Shortfall(report) | Message::TransientShortfall(report))
+                if !self.has_shortfall_report =>
+            {
                 self.has_shortfall_report = true;
-                node.gossip.receive_shortfall(report, &node.replica, time)?;
+                node.gossip.receive_shortfall(report, is_transient, &node.replica, time)?;
             }
             (Phase::Upload(_), Message::RecordRequest(request)) => {
                 self.requested_records = RequestedRecords::decode(&request)?

@@ -11,6 +11,7 @@ use serde_bytes::{ByteBuf, Bytes};
 
 use super::chain_changes::{ChangeWriter, apply_changes};
 use crate::Phone;
+use crate::record_cache::measure_record;
 use crate::relay::Relay;
 use crate::release_demand::ReleaseDemand;
 
@@ -87,7 +88,7 @@ impl Partition {
     /// Estimates the size of the file after a rewrite.
     pub fn measure(self, relay: &Relay) -> usize {
         match self {
-            Self::Records => relay.records.list_records().map(|record| record.value.measure_stored_bytes()).sum(),
+            Self::Records => relay.records.list_records().map(|record| measure_record(record)).sum(),
             Self::Statements => relay.statements.list_statements().map(|statement| statement.as_bytes().len()).sum(),
             Self::KeyPages => relay.key_pages.list_pages().map(measure_key_page).sum(),
             Self::ReleaseDemand => encode(&relay.releases.demand).len(),

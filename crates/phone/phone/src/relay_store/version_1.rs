@@ -54,7 +54,7 @@ struct StoredVisit {
 
 impl From<StoredVisit> for Visit {
     fn from(StoredVisit { charger, lengths, records, lag_entry_count, weight, .. }: StoredVisit) -> Self {
-        Self { charger, lengths: (*lengths).into(), records: records.into(), lag_entry_count, weight }
+        Self { charger, lengths: (*lengths).into(), records: records.into(), lag_entry_count, weight, is_busy: false }
     }
 }
 

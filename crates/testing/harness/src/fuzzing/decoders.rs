@@ -97,7 +97,7 @@ pub fn fuzz_message(bytes: &[u8]) {
                 let positions = KeyPosition::check_limits(positions).unwrap_or_default();
                 KeyPageCache::default().list_requests(&positions, founding.get_directory());
             }
-            Ok(Message::Shortfall(shortfall)) => _ = shortfall.check_limits(),
+            Ok(Message::Shortfall(shortfall) | Message::TransientShortfall(shortfall)) => _ = shortfall.check_limits(),
             Ok(Message::RecordRequest(request)) => _ = request.optional_records.decode_set(),
             Ok(Message::Records(runs)) => {
                 let (records, _) = founding.get_directory().verify_record_runs(runs, |_| None).unwrap_or_default();

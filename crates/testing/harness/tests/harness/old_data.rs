@@ -23,7 +23,7 @@ const ALL: [ChargerId; 5] = [ChargerId(0), ChargerId(1), ChargerId(2), ChargerId
 /// The tests write its log, and nobody visits it.
 const IDLE: ChargerId = ChargerId(5);
 /// A grant takes more than this in a phone's cache.
-const MIN_GRANT_BYTES: usize = 100;
+const MIN_GRANT_BYTES: usize = 55;
 static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(IDLE.0 + 1));
 
 fn create_cooperative() -> Cooperative {
@@ -245,6 +245,18 @@ fn quiet_charger_applies_the_ledger_although_each_visitor_comes_once() {
         send_courier(&mut cooperative, &VALIDATORS, 1);
     }
     assert_caught_up(&cooperative, &ALL);
+}
+
+#[test]
+fn each_first_time_visitor_fills_half_a_window_with_old_records() {
+    let (mut cooperative, phones) = create_full_phones(4, |_| {});
+    for (index, phone) in phones.into_iter().take(3).enumerate() {
+        (cooperative.courier, cooperative.time) = (phone, cooperative.time + DAY_S);
+        send_courier(&mut cooperative, &VALIDATORS, 2);
+        let exchange = cooperative.send_courier(QUIET);
+        assert!(exchange.byte_count > WINDOW_BYTES as usize / 2, "index={index}: {exchange:?}");
+        send_courier(&mut cooperative, &VALIDATORS, 1);
+    }
 }
 
 /// Without the plan, a charger holds the entries after each log's switch to it, and finalizes none of them.

@@ -83,7 +83,11 @@ fn count_quiet_records(cooperative: &Cooperative) -> usize {
 /// Returns the summary that `QUIET` sends a day after its last visitor.
 fn read_quiet_summary(cooperative: &mut Cooperative) -> Summary {
     cooperative.time += DAY_S;
-    let charger = &mut cooperative.machines[QUIET].charger;
+    read_summary(cooperative, QUIET)
+}
+
+fn read_summary(cooperative: &mut Cooperative, charger: ChargerId) -> Summary {
+    let charger = &mut cooperative.machines[charger].charger;
     let mut phone = ScriptedPhone::connect(&FOUNDING, charger, DEFAULT_WINDOW_BYTES, cooperative.time).unwrap();
     let answers = phone.exchange(charger, &[Message::Begin { accused: Vec::new(), receipts: Vec::new() }]).unwrap();
     phone.disconnect(charger);
@@ -173,6 +177,37 @@ fn phone_that_can_fill_the_window_requests_no_statements_from_a_charger_that_kno
         let upload = charger.exchange(&mut cooperative.courier, &[Message::Summary(summary.encode(None))]).unwrap();
         let Some(Message::Summary(wire)) = upload.last() else { panic!("upload={upload:?} does not end in a summary") };
         assert_eq!(!wire.statements.is_empty(), requests_statements, "window_bytes={window_bytes}");
+    }
+}
+
+/// Returns the courier's upload to a `charger` that sends `summary`.
+fn script_upload(
+    cooperative: &mut Cooperative,
+    charger: ChargerId,
+    summary: &Summary,
+    window_bytes: u32,
+) -> Vec<Message> {
+    let plug_in = PlugIn { window_bytes, ..cooperative.plan_plug_in(0) };
+    let (mut charger, _) = ScriptedCharger::connect(&FOUNDING, charger, &mut cooperative.courier, plug_in).unwrap();
+    charger.exchange(&mut cooperative.courier, &[Message::Summary(summary.encode(None))]).unwrap()
+}
+
+#[test]
+fn shortfall_is_transient_at_a_busy_charger_and_omits_closed_logs() {
+    let mut cooperative = create_backlog(0);
+    let [empty, complete] = [QUIET, SELLERS[0]].map(|charger| read_summary(&mut cooperative, charger));
+    for (is_busy, is_closed, expected) in [(false, false, Some(false)), (true, false, Some(true)), (false, true, None)]
+    {
+        let mut summary = Summary { is_busy, extensions: Default::default(), ..empty.clone() };
+        summary.logs.iter_mut().for_each(|position| position.is_closed = is_closed);
+        script_upload(&mut cooperative, QUIET, &summary, 4_000);
+        let upload = script_upload(&mut cooperative, SELLERS[0], &complete, DEFAULT_WINDOW_BYTES);
+        let is_transient = upload.iter().find_map(|message| match message {
+            Message::Shortfall(_) => Some(false),
+            Message::TransientShortfall(_) => Some(true),
+            _ => None,
+        });
+        assert_eq!(is_transient, expected, "is_busy={is_busy}, is_closed={is_closed}");
     }
 }
 

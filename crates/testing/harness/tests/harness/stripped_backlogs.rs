@@ -80,6 +80,20 @@ fn backlog_becomes_final_with_short_windows_and_full_caches() {
     });
 }
 
+#[test]
+fn full_cache_fetches_no_pending_entry_twice() {
+    const VALIDATOR: ChargerId = ChargerId(0);
+    let mut cooperative = Cooperative { window_bytes: 50_000, ..Cooperative::new(&FOUNDING) };
+    append_entries(&mut cooperative, 2_000);
+    let [first_bytes, _] = [ORIGIN, VALIDATOR].map(|stop| cooperative.send_courier(stop).byte_count);
+    let segment_bytes = cooperative.window_bytes as usize + first_bytes;
+    cooperative.courier.set_cache_limits(CacheLimits { segment_bytes, ..CacheLimits::default() });
+    for _ in 0..3 {
+        let byte_count = cooperative.send_courier(VALIDATOR).byte_count;
+        assert!(byte_count < first_bytes / 4, "byte_count={byte_count}, first_bytes={first_bytes}");
+    }
+}
+
 /// A short upload gives a low-traffic charger entries without their authorizations.
 #[test]
 fn backlog_crosses_a_low_traffic_charger_that_is_the_only_route_to_its_validators() {
