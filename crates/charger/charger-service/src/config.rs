@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use cowbridge_charger::Charger;
 use cowbridge_fba::QuorumPolicy;
-use cowbridge_node::{Disks, Network, SNAPSHOT_FILE, load_identity};
+use cowbridge_node::{DEFAULT_MAX_APPLIED_LOG_COUNT, Disks, Network, SNAPSHOT_FILE, ValleyState, load_identity};
 use cowbridge_protocol::Release;
 use cowbridge_runtime::{
     CONTACT_TIMEOUT, FileFormat, GenesisFile, Limits, QuorumConfig, RuntimeError, check_quorum_change, read_toml,
@@ -47,6 +47,9 @@ struct ConfigFile {
     follow_plans: Option<bool>,
     min_plan_tolerance: Option<u32>,
     one_exchange: Option<bool>,
+    max_applied_logs: Option<usize>,
+    #[serde(default)]
+    valley_states: BTreeMap<String, ValleyState>,
     install_releases: Option<bool>,
     trial_duration_s: Option<u32>,
     ocpp: Option<cowbridge_stations::Config>,
@@ -80,6 +83,9 @@ pub struct ChargerConfig {
     pub limits: Limits,
     pub meter: Meter,
     pub quorum: QuorumConfig,
+    pub max_applied_log_count: usize,
+    /// By the name of the valley.
+    pub valley_states: BTreeMap<String, ValleyState>,
     pub installs_releases: bool,
     pub trial_duration: Duration,
     /// The release that the charger acts as: this build's, or during a trial the previous build's.
@@ -138,6 +144,8 @@ impl ChargerConfig {
                 quorum_set: file.quorum_set,
                 valley_quorum_sets: file.valley_quorum_sets,
             },
+            max_applied_log_count: file.max_applied_logs.unwrap_or(DEFAULT_MAX_APPLIED_LOG_COUNT),
+            valley_states: file.valley_states,
             installs_releases: file.install_releases.unwrap_or(true),
             trial_duration: Duration::from_secs(trial_duration_s.into()),
             release: get_own_release(),
@@ -158,7 +166,21 @@ impl ChargerConfig {
         let mut secure = self.wrap_disk(StoreDirectory::Secure, secure);
         check_quorum_change(&mut *secure, &policy, &self.path)?;
         let disks = Disks { data: self.open_disk(StoreDirectory::Data)?, secure };
-        Ok(Charger::open(network, policy, disks)?)
+        Ok(self.configure_valleys(Charger::open(network, policy, disks)?))
+    }
+
+    fn configure_valleys(&self, mut charger: Charger) -> Charger {
+        charger.tuning.max_applied_log_count = self.max_applied_log_count;
+        let node = charger.get_node_mut();
+        for (name, &state) in &self.valley_states {
+            // A valley may enrol later, or its record may have been lost with the data directory.
+            if node.get_replica().get_directory().get_valleys().list_valleys().all(|(_, valley)| valley.name != *name) {
+                tracing::warn!(valley = name, "valley_states names a valley that this charger does not know");
+            }
+            node.force_valley_state(name, Some(state));
+        }
+        node.set_max_applied_log_count(self.max_applied_log_count);
+        charger
     }
 
     /// A running charger writes only through these disks, so that a trial covers every write.
@@ -205,7 +227,7 @@ impl ChargerConfig {
             Err(error) if error.kind() == ErrorKind::NotFound => Box::new(MemoryDisk::default()),
             disk => Box::new(disk?),
         };
-        Ok(Charger::open(network, policy.clone(), Disks { data, secure: Box::new(secure) })?)
+        Ok(self.configure_valleys(Charger::open(network, policy.clone(), Disks { data, secure: Box::new(secure) })?))
     }
 
     pub(crate) fn load_network(&self) -> Result<(Network, QuorumPolicy), RuntimeError> {

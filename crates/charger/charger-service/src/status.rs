@@ -1,7 +1,7 @@
 //! What a technician needs to know about a charger, with names in the place of indexes.
 
 use cowbridge_charger::{Charger, UpgradeNeed};
-use cowbridge_node::{KeyAbsence, MemberStatus, Unavailable};
+use cowbridge_node::{KeyAbsence, MemberStatus, Unavailable, ValleyStatus};
 use serde::{Deserialize, Serialize};
 
 use crate::{ContactStatus, UpdateStatus};
@@ -37,6 +37,9 @@ pub struct ChargerStatus {
     /// The logs that wait for entries or for a record.
     #[serde(default)]
     pub lacking: Vec<LackingLog>,
+    /// Nearest first.
+    #[serde(default)]
+    pub valleys: Vec<ValleyStatus>,
     pub open_session_count: usize,
     pub convicted: Vec<String>,
     /// The valleys whose newest plan this charger does not follow. Their logs stall here once they switch.
@@ -119,6 +122,7 @@ impl ChargerStatus {
             record_count: node.record_count,
             skipped_record_count: charger.get_node().count_skipped_records(),
             lacking: charger.get_node().list_incomplete_logs().into_iter().map(describe_log).collect(),
+            valleys: charger.get_node().list_valley_statuses(),
             open_session_count: charger.list_open_sessions().count(),
             convicted: node.convicted.iter().copied().map(get_name).collect(),
             refused_plans: charger

@@ -34,7 +34,7 @@ pub use identity::Identity;
 pub use monitor::{AbsentValidators, ChargerActivity, FinalityStatus, MAX_SIGNATURE_GAP_S, PendingEntry};
 pub use node::{
     Contact, DEFAULT_MAX_APPLIED_LOG_COUNT, Disks, Durable, Event, IncompleteLog, KeyAbsence, LogStatus, MemberStatus,
-    Node, NodeStatus, Outbox, RequestCutoff, VoidRequests,
+    MissingEntryCause, Node, NodeStatus, Outbox, RequestCutoff, ValleyStatus, VoidRequests,
 };
 pub use releases::InstalledBuild;
 pub use replica::{

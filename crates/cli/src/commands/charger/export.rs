@@ -23,7 +23,8 @@ pub struct Arguments {
     /// Write the final ledger as CSV, with one row per operation
     #[arg(long, value_name = "FILE", group = "output")]
     ledger: Option<PathBuf>,
-    /// Write the ledger even if final entries wait for a record or transfer which their log cites, and omit those
+    /// Write the ledger even if final entries wait for a record or transfer which their log cites, or a valley is only
+    /// certified, and omit those
     #[arg(long, conflicts_with = "bundle")]
     allow_incomplete: bool,
     /// Write the encrypted history for `charger import` at another charger
@@ -37,19 +38,23 @@ pub struct Arguments {
 pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Result<ExitCode> {
     let charger = config.inspect_charger()?;
     let (node, status) = (charger.get_node(), charger.get_node().get_status());
+    let omitted_valleys = node.list_omitted_valleys().join(", ");
     if let Some(path) = &arguments.ledger {
         let log_count = status.recovering_log_count;
         ensure!(log_count == 0, "{log_count} logs are behind the rollback guard, so the ledger would be incomplete");
-        // After a disk fault, an earlier export may have had these entries.
-        let unapplied_count = status.waiting_entry_count;
         ensure!(
-            unapplied_count == 0 || arguments.allow_incomplete,
-            "{unapplied_count} final entries wait for a record or transfer which their log cites, so the ledger would \
-             be incomplete; let phones visit, or pass --allow-incomplete"
+            omitted_valleys.is_empty() || arguments.allow_incomplete,
+            "this charger has only certificates for the latest entries of {omitted_valleys}, so the ledger would be \
+             incomplete; export at another charger, or pass --allow-incomplete"
         );
-        let entry_count = status.final_entry_count - unapplied_count;
-        let progress = ProgressBar::new(entry_count);
-        write_output_file(path, |output| write_ledger(node.get_replica(), output, &progress)).map_err(|error| {
+        let (progress, mut entry_count) = (ProgressBar::new(status.final_entry_count), 0);
+        let write_output = |output: &mut dyn Write| {
+            entry_count = write_ledger(node.get_replica(), output, &progress)?;
+            // After a disk fault, an earlier export may have had these entries. Only the replay of a followed log finds them.
+            check_omitted_entries(status.final_entry_count - entry_count, arguments.allow_incomplete)
+        };
+        check_omitted_entries(status.waiting_entry_count, arguments.allow_incomplete)?;
+        write_output_file(path, write_output).map_err(|error| {
             match error {
                 // The archive is at fault, not the output file.
                 RuntimeError::Io { source, .. } if source.kind() == ErrorKind::InvalidData => {
@@ -59,7 +64,7 @@ pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Resu
             }
         })?;
         progress.finish_and_clear();
-        if unapplied_count > 0 {
+        if let unapplied_count @ 1.. = status.final_entry_count - entry_count {
             eprintln!(
                 "Left out {unapplied_count} final entries that wait for a record or transfer which their log cites"
             );
@@ -87,11 +92,29 @@ pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Resu
             false => println!("Wrote {entry_count} entries and {record_count} records to {}", path.display()),
         }
     }
+    if !omitted_valleys.is_empty() {
+        eprintln!("Left out the latest entries of {omitted_valleys}, for which this charger has only certificates");
+    }
     Ok(ExitCode::SUCCESS)
 }
 
-fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBar) -> io::Result<()> {
+fn check_omitted_entries(unapplied_count: u64, allows_incomplete: bool) -> io::Result<()> {
+    if unapplied_count == 0 || allows_incomplete {
+        return Ok(());
+    }
+    Err(io::Error::new(
+        ErrorKind::InvalidData,
+        format!(
+            "{unapplied_count} final entries wait for a record or transfer which their log cites, so the ledger would \
+             be incomplete; let phones visit, or pass --allow-incomplete"
+        ),
+    ))
+}
+
+/// Returns the number of entries written.
+fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBar) -> io::Result<u64> {
     let (mut writer, directory) = (TableWriter::new(output, &COLUMNS)?, replica.get_directory());
+    let mut entry_count = 0;
     for log in replica.list_log_ids() {
         let name = directory.format_charger(log);
         let mut write_entry = |entry: AppliedEntry| {
@@ -124,8 +147,8 @@ fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBa
                 ])
             })
         };
-        let mut result = Ok(());
-        let is_complete = replica.replay_final_entries(&mut LogState::new(log), |entry| {
+        let (mut result, mut state) = (Ok(()), LogState::new(log));
+        let is_complete = replica.replay_final_entries(&mut state, |entry| {
             if result.is_ok() {
                 result = write_entry(entry);
             }
@@ -140,9 +163,10 @@ fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBa
                 ),
             ));
         }
-        progress.inc(replica.get_processed_length(log).into());
+        entry_count += u64::from(state.get_length());
+        progress.set_position(entry_count);
     }
-    writer.finish().map(drop)
+    writer.finish().map(|_| entry_count)
 }
 
 /// Returns the energy that an operation moves. For a close it is the energy delivered.

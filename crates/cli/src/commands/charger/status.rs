@@ -1,8 +1,10 @@
 //! `cowbridge charger status`.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use cowbridge_charger_service::{ChargerConfig, ChargerStatus, query_live_state};
+use cowbridge_node::ValleyStatus;
 use indicatif::DecimalBytes;
 use serde_json::json;
 
@@ -59,6 +61,7 @@ fn print_ledger(status: &ChargerStatus) {
         println!("Last entry: {sequence}");
     }
     println!("Behind by:  {} entries", status.missing_entry_count);
+    print_valleys(&status.valleys);
     if status.skipped_record_count > 0 {
         println!("Lacking:    {} office records before the newest that it holds", status.skipped_record_count);
     }
@@ -97,6 +100,30 @@ fn print_ledger(status: &ChargerStatus) {
     }
     if let Some(count @ 1..) = status.waiting_for.len().checked_sub(MAX_AWAITED_COUNT) {
         println!("Waiting:    for {count} more, which --json lists");
+    }
+}
+
+fn format_valley_names(valleys: &[&ValleyStatus]) -> String {
+    let names = Vec::from_iter(valleys.iter().take(MAX_AWAITED_COUNT).map(|status| status.valley.as_str())).join(", ");
+    match valleys.len().saturating_sub(MAX_AWAITED_COUNT) {
+        0 => names,
+        count => format!("{names} and {count} more, which --json lists"),
+    }
+}
+
+fn print_valleys(valleys: &[ValleyStatus]) {
+    let (mut by_state, mut by_cause) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+    for status in valleys {
+        by_state.entry((status.state, status.is_being_applied)).or_default().push(status);
+        status.missing_entry_cause.inspect(|cause| by_cause.entry(cause.to_string()).or_default().push(status));
+    }
+    for (&(state, is_being_applied), valleys) in by_state.iter().rev() {
+        let name = if is_being_applied { "being applied" } else { state.get_name() };
+        println!("Valleys:    {name}: {}", format_valley_names(valleys));
+    }
+    for (cause, valleys) in by_cause {
+        let entry_count = valleys.iter().map(|status| status.missing_entry_count).sum::<u64>();
+        println!("Lacking:    {entry_count} entries in {}: {cause}", format_valley_names(&valleys));
     }
 }
 

@@ -15,6 +15,7 @@ mod stop_requests;
 #[cfg(feature = "tamper")]
 mod tamper;
 mod valley_selection;
+mod valley_status;
 mod void_requests;
 
 use cowbridge_fba::QuorumPolicy;
@@ -30,6 +31,7 @@ use self::reporting::Reporting;
 pub use self::status::{LogStatus, MemberStatus, NodeStatus};
 pub use self::valley_selection::DEFAULT_MAX_APPLIED_LOG_COUNT;
 use self::valley_selection::ValleySelector;
+pub use self::valley_status::{MissingEntryCause, ValleyStatus};
 pub use self::void_requests::{RequestCutoff, VoidRequests};
 use crate::consensus::{Consensus, Round};
 use crate::evidence::EvidenceStore;

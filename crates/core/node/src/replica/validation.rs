@@ -123,13 +123,15 @@ impl<'a> Replayer<'a> {
 
 impl Replica {
     /// Replays a log from `state` up to [its processed length](Self::get_processed_length). Start with `LogState::new(log)` to
-    /// read the whole log. Returns whether it reached that length; if not, the archive is damaged, or the log
-    /// is not applied and cites something that the node lacks.
+    /// read the whole log. Returns `false` if the archive is damaged. In a log that is not applied, the replay may end
+    /// earlier, at a citation that the node lacks.
     pub fn replay_final_entries(&self, state: &mut LogState, visit: impl FnMut(AppliedEntry)) -> bool {
         let Some(log) = self.logs.get(state.get_log().to_index()) else { return true };
         let length = log.get_processed();
-        Replayer::new(self).advance_state(state, log.get_chain(), (length, length), visit).is_ok()
-            && state.get_length() >= length
+        match Replayer::new(self).advance_state(state, log.get_chain(), (length, length), visit) {
+            Ok(()) => state.get_length() >= length,
+            Err(rejection) => log.get_accounts().is_none() && matches!(rejection, Rejection::Pending(_)),
+        }
     }
 
     /// Returns whether the record, key or transfer that log `id` waits for has arrived, or `None` if it waits for none.

@@ -15,8 +15,10 @@ const SEED_COUNT: u64 = 24;
 const REGRESSION_SEEDS: [u64; 2] = [85, 175];
 const STEP_COUNT: u32 = 120;
 
-fn run_step(cooperative: &mut Cooperative, backups: &mut [Vec<u8>], step: u32, rng: &mut impl Rng) {
-    let (driver, charger) = (DriverId(rng.random_range(0..DRIVER_COUNT)), ChargerId(rng.random_range(0..4)));
+pub fn run_step(cooperative: &mut Cooperative, backups: &mut [Vec<u8>], step: u32, rng: &mut impl Rng) {
+    let charger_count = cooperative.machines.len() as u32;
+    let (driver, charger) =
+        (DriverId(rng.random_range(0..DRIVER_COUNT)), ChargerId(rng.random_range(0..charger_count)));
     let (index, amount_wh) = (driver.to_index(), rng.random_range(1..60_000));
     let empty_phone = cooperative.founding.create_phone(DriverId(100 + step), &MemoryDisk::new());
     cooperative.time += rng.random_range(0..40_000);
@@ -52,7 +54,7 @@ fn run_step(cooperative: &mut Cooperative, backups: &mut [Vec<u8>], step: u32, r
             backups[index] = cooperative.phones[index].back_up_wallet();
         }
         _ => {
-            ChargerId::range(0..4).for_each(|charger| _ = cooperative.send_courier(charger));
+            ChargerId::range(0..charger_count).for_each(|charger| _ = cooperative.send_courier(charger));
             cooperative.send_courier_to_office();
             Settlements::new(&mut cooperative.office).settle_advances(time).unwrap();
         }

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, DRIVER_COUNT, Founding, OPENING_WH, run_seeds};
-use cowbridge_node::RecordLookup;
+use cowbridge_node::{RecordLookup, Replica, ValleyState};
 use cowbridge_office::{PlanPublisher, ValidatorSets};
 use cowbridge_protocol::{
     ChargerId, DriverId, LedgerFormat, MAX_ENTRY_BYTES, Operation, SegmentWriter, Statement, TopUpRequest,
@@ -45,6 +45,8 @@ struct Run {
     final_lengths: [u32; 2],
     paid_wh: [u32; DRIVER_COUNT as usize],
     has_unapplied_archive: bool,
+    /// Whether [`LATE`] takes a random state for the valley of a source at each step.
+    changes_states: bool,
 }
 
 impl Run {
@@ -147,6 +149,11 @@ impl Run {
             }
         }
         let node = self.cooperative.machines[LATE].charger.get_node_mut();
+        if self.changes_states {
+            let state = if self.random.random_ratio(1, 4) { ValleyState::Applied } else { ValleyState::Followed };
+            node.force_valley_state(&format!("valley-{}", self.random.random_range(2..4)), Some(state));
+            (0..self.random.random_range(0..3)).for_each(|_| _ = node.run_conversion_step());
+        }
         node.commit(self.cooperative.time).unwrap();
         for (log, old_length) in SOURCES.into_iter().zip(&mut self.final_lengths) {
             let status = node.get_log_status(log).unwrap();
@@ -172,7 +179,7 @@ impl Run {
 }
 
 /// Returns whether [`LATE`] has archived a final entry before applying it.
-fn run_seed(seed: u64) -> bool {
+fn run_seed(seed: u64, changes_states: bool) -> bool {
     let create_source = |log| {
         let mut source = Branch::new(&FOUNDING, log);
         source.append_operations(
@@ -191,6 +198,7 @@ fn run_seed(seed: u64) -> bool {
         final_lengths: [0; 2],
         paid_wh: [0; _],
         has_unapplied_archive: false,
+        changes_states,
     };
     for _ in 0..3 {
         (0..8).for_each(|index| run.append_entries(index % 2));
@@ -201,7 +209,8 @@ fn run_seed(seed: u64) -> bool {
     run.final_lengths = run.sources.each_ref().map(Branch::get_length);
     DriverId::range(0..DRIVER_COUNT).for_each(|driver| run.spend_escrow(driver));
     let node = run.cooperative.machines[LATE].get_node();
-    assert_eq!(SOURCES.map(|log| node.get_replica().get_applied_length(log)), run.final_lengths, "seed={seed}");
+    let get_length = if changes_states { Replica::get_processed_length } else { Replica::get_applied_length };
+    assert_eq!(SOURCES.map(|log| get_length(node.get_replica(), log)), run.final_lengths, "seed={seed}");
     assert!(
         node.get_own_state().is_ok() && ChargerId::range(0..LARGE_LOG.log.0).all(|log| node.is_in_good_standing(log)),
         "seed={seed}"
@@ -211,5 +220,10 @@ fn run_seed(seed: u64) -> bool {
 
 #[test]
 fn finality_never_shrinks_and_each_final_transfer_is_spent_once() {
-    assert!(run_seeds(24, run_seed).contains(&true), "no seed has archived an unapplied entry");
+    assert!(run_seeds(24, |seed| run_seed(seed, false)).contains(&true), "no seed has archived an unapplied entry");
+}
+
+#[test]
+fn finality_never_shrinks_and_each_final_transfer_is_spent_once_while_valleys_change_their_states() {
+    run_seeds(16, |seed| run_seed(seed, true));
 }

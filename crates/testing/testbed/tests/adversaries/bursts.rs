@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::replay::Replay;
-use crate::swarm::{check_seeds, draw_replay, read_seeds, simulate_without_wall_times};
+use crate::swarm::{check_seeds, draw_replay, limit_applied_logs, read_seeds, simulate_without_wall_times};
 
 const MAX_EXTRA_VISITOR_COUNT: usize = 5;
 
@@ -113,6 +113,11 @@ fn draw_burst_replay(seed: u64) -> Replay {
 #[test]
 fn promises_hold_with_simultaneous_contacts_and_power_cuts() {
     check_seeds(&Vec::from_iter(read_seeds(0..60)), draw_burst_replay);
+}
+
+#[test]
+fn promises_hold_with_power_cuts_while_chargers_follow_valleys() {
+    check_seeds(&Vec::from_iter(read_seeds(60..90)), |seed| limit_applied_logs(draw_burst_replay(seed)));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::replay::Replay;
-use crate::swarm::{check_seeds, draw_replay, read_seeds};
+use crate::swarm::{check_seeds, draw_replay, limit_applied_logs, read_seeds};
 
 /// Draws a flat set of up to ten chargers with no more faulty members than it tolerates.
 fn draw_set(scenario: &Scenario, rng: &mut ChaCha8Rng) -> QuorumSet {
@@ -90,4 +90,9 @@ fn draw_regional_replay(seed: u64) -> Replay {
 #[test]
 fn promises_hold_with_regional_sets_and_changes_of_plan() {
     check_seeds(&Vec::from_iter(read_seeds(0..40)), draw_regional_replay);
+}
+
+#[test]
+fn promises_hold_while_changes_of_plan_promote_followed_valleys() {
+    check_seeds(&Vec::from_iter(read_seeds(40..80)), |seed| limit_applied_logs(draw_regional_replay(seed)));
 }

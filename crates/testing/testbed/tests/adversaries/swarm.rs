@@ -146,6 +146,17 @@ fn promises_hold_for_every_seed() {
     check_seeds(&Vec::from_iter(read_seeds(0..100)), draw_replay);
 }
 
+/// A charger applies what it must, or a few logs more, and follows the other valleys.
+pub fn limit_applied_logs(mut replay: Replay) -> Replay {
+    replay.tuning.max_applied_log_count = [0, 0, 8][(replay.seed / 2 % 3) as usize];
+    replay
+}
+
+#[test]
+fn promises_hold_while_chargers_follow_valleys() {
+    check_seeds(&Vec::from_iter(read_seeds(100..160)), |seed| limit_applied_logs(draw_replay(seed)));
+}
+
 /// Reads a case as release 0.1.0 generated and planned it, so that no later generator or planner can change it.
 fn load_recorded_case(seed: u64) -> Replay {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/adversaries/cases/{seed}"));

@@ -99,6 +99,8 @@ pub struct Script {
     pub is_regional: bool,
     /// Whether the office begins with all keys, and no log with a plan.
     pub is_rollout: bool,
+    /// Whether each charger applies only the valleys that it must.
+    pub follows_valleys: bool,
     pub actions: Vec<Action>,
     /// The office and every honest founding charger, and perhaps the tampered one.
     pub drain_route: Vec<Party>,
@@ -174,7 +176,7 @@ pub fn draw_script(seed: u64, is_rollout: bool) -> Script {
     let chargers = ChargerId::range(0..CHARGER_COUNT).filter(|&charger| charger != TAMPERED || rng.random());
     let mut drain_route = Vec::from_iter(chargers.map(Party::Charger).chain([Party::Office]));
     drain_route.shuffle(&mut rng);
-    Script { is_regional: rng.random_bool(0.7), is_rollout, actions, drain_route }
+    Script { is_regional: rng.random_bool(0.7), is_rollout, follows_valleys: seed % 2 == 1, actions, drain_route }
 }
 
 impl Generator {

@@ -43,6 +43,7 @@ struct Execution {
     policy: QuorumPolicy,
     idle_twin: Machine,
     is_rollout: bool,
+    follows_valleys: bool,
     unissued_chargers: BTreeSet<ChargerId>,
     data_backups: BTreeMap<ChargerId, MemoryDisk>,
     office_data: MemoryDisk,
@@ -80,7 +81,7 @@ fn build_founding_set() -> QuorumSet {
 }
 
 impl Execution {
-    fn new(&Script { is_regional, is_rollout, .. }: &Script) -> anyhow::Result<Self> {
+    fn new(&Script { is_regional, is_rollout, follows_valleys, .. }: &Script) -> anyhow::Result<Self> {
         let founding: &Founding = if is_rollout { &ROLLOUT_FOUNDING } else { &FOUNDING };
         let (mut cooperative, mut policy) = (Cooperative::new(founding), QuorumPolicy::from(build_founding_set()));
         for valley in (0..VALLEYS.len()).filter(|_| is_regional) {
@@ -93,6 +94,7 @@ impl Execution {
             cooperative,
             idle_twin: provision(TAMPERED),
             is_rollout,
+            follows_valleys,
             unissued_chargers: ChargerId::range(0..CHARGER_COUNT).filter(|_| is_rollout).collect(),
             policy,
             data_backups: BTreeMap::new(),
@@ -191,6 +193,9 @@ impl Execution {
     }
 
     fn visit_charger(&mut self, index: ChargerId) -> anyhow::Result<()> {
+        if self.follows_valleys {
+            self.cooperative.machines[index].charger.tuning.max_applied_log_count = 0;
+        }
         let exchange = self.cooperative.send_courier(index);
         if index == TAMPERED {
             return Ok(());

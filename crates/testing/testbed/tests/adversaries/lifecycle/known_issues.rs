@@ -31,7 +31,13 @@ fn assert_logs_converge(actions: &[Action]) {
     let [control, result] = [false, true].map(|is_restored| {
         let actions = actions.iter().filter(|action| is_restored || !matches!(action, Action::RestoreOffice));
         let drain_route = list_honest_parties();
-        run_script(&Script { is_regional: true, is_rollout: false, actions: actions.cloned().collect(), drain_route })
+        run_script(&Script {
+            is_regional: true,
+            is_rollout: false,
+            follows_valleys: false,
+            actions: actions.cloned().collect(),
+            drain_route,
+        })
     });
     control.expect("control");
     result.expect("every log converges");
@@ -84,7 +90,7 @@ fn validators_that_lose_their_data_fetch_the_final_branch_of_a_forked_log() {
         }
         actions.extend(is_quorum_lost.then_some(Action::LoseData(ChargerId(1))));
         let drain_route = [build_route(&[7, 4, 5, 9, 10]), vec![Party::Office], build_route(&[1, 2, 0, 8, 6])].concat();
-        run_script(&Script { is_regional: true, is_rollout: false, actions, drain_route })
+        run_script(&Script { is_regional: true, is_rollout: false, follows_valleys: false, actions, drain_route })
     });
     control.expect("control");
     result.expect("every log converges");
@@ -109,7 +115,13 @@ fn key_change_excludes_no_validator_that_a_plan_of_unissued_chargers_needs() {
             build_trip_from_office(ChargerId(0)),
             build_trip_from_office(ChargerId(6)),
         ]);
-        run_script(&Script { is_regional: true, is_rollout: true, actions, drain_route: list_honest_parties() })
+        run_script(&Script {
+            is_regional: true,
+            is_rollout: true,
+            follows_valleys: false,
+            actions,
+            drain_route: list_honest_parties(),
+        })
     });
     control.expect("control");
     result.expect("every log converges");
