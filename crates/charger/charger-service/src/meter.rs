@@ -14,13 +14,14 @@ use crate::shared::SharedCharger;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The stations number the entries of all the charger's logs in one series, so a successor log reuses no number.
 impl SessionLedger for SharedCharger {
     type Error = NodeError;
 
     fn list_open_sessions(&self) -> Vec<OpenSession> {
         let charger = self.lock();
         let convert = |&Session { sequence, connector, paid_wh, start_time, .. }: &Session| OpenSession {
-            sequence,
+            sequence: sequence + charger.get_node().count_abandoned_entries(),
             connector,
             paid_wh,
             start_time,
@@ -37,7 +38,10 @@ impl SessionLedger for SharedCharger {
             stations::SessionPhase::Stopping => SessionPhase::Stopping,
             stations::SessionPhase::Ended => SessionPhase::Ended,
         };
-        self.lock().set_progress(sequence, SessionProgress { phase, delivered_wh, power_w });
+        let mut charger = self.lock();
+        if let Some(sequence) = find_own_sequence(&charger, sequence) {
+            charger.set_progress(sequence, SessionProgress { phase, delivered_wh, power_w });
+        }
     }
 
     fn load_checkpoint(&self) -> Result<Option<Checkpoint>, NodeError> {
@@ -49,8 +53,15 @@ impl SessionLedger for SharedCharger {
     }
 
     fn close_session(&self, sequence: u32, delivered_wh: u32, time: i64) -> Result<(), NodeError> {
-        close_session(&mut self.lock(), sequence, delivered_wh, time)
+        let mut charger = self.lock();
+        find_own_sequence(&charger, sequence)
+            .map_or(Ok(()), |sequence| close_session(&mut charger, sequence, delivered_wh, time))
     }
+}
+
+/// Returns `None` for a session of an abandoned log, which has its close.
+fn find_own_sequence(charger: &Charger, station_sequence: u32) -> Option<u32> {
+    station_sequence.checked_sub(charger.get_node().count_abandoned_entries())
 }
 
 /// Takes the role of the meter at a site that has none, until a write fails.

@@ -6,7 +6,7 @@ use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::{Disks, Network, Node, NodeError, Unavailable, VoidRequests};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{ChargerId, DriverId, RecordNumber};
-use cowbridge_sync::{Peer, Refusal, SessionProgress};
+use cowbridge_sync::{Refusal, SessionProgress};
 use serde::{Deserialize, Serialize};
 
 use crate::Tuning;
@@ -57,7 +57,7 @@ pub struct Charger {
 impl Charger {
     pub fn open(network: Network, policy: impl Into<QuorumPolicy>, disks: Disks) -> Result<Self, NodeError> {
         let node = Node::open(network, policy, disks)?;
-        let Peer::Charger(id) = node.get_identity().peer else { return Err(Unavailable::NoLog.into()) };
+        let id = node.get_replica().get_own_log().ok_or(Unavailable::NoLog)?;
         let mut sessions: Vec<Session> = match node.get_guarded_data() {
             [] => Vec::new(),
             bytes => decode(bytes).map_err(NodeError::GuardedData)?,
@@ -81,6 +81,13 @@ impl Charger {
         })
     }
 
+    /// Drops what concerns the abandoned log.
+    pub(crate) fn reset_log_state(&mut self, successor: ChargerId) {
+        (self.id, self.write_deficits) = (successor, None);
+        (self.sessions, self.deposited_grants, self.handled_recalls, self.receipt_scans) = Default::default();
+    }
+
+    /// Returns the log that the charger writes.
     pub fn get_id(&self) -> ChargerId {
         self.id
     }
@@ -119,6 +126,7 @@ impl Charger {
         match self.node.get_own_state() {
             Err(Unavailable::Recovering) => Some(Refusal::Recovering),
             Err(_) => Some(Refusal::OutOfService),
+            Ok(_) if self.node.find_due_successor_log().is_some() => Some(Refusal::Recovering),
             Ok(_) => (!self.node.is_in_good_standing(self.id)).then_some(Refusal::Untrusted),
         }
     }

@@ -46,6 +46,7 @@ impl Charger {
     /// Writes what has waited for a contact. `is_purchase` means that an authenticated driver asked for energy in it,
     /// whether or not there was a sale.
     pub(crate) fn write_deferred_operations(&mut self, is_purchase: bool, time: i64) {
+        self.follow_abandonments(time);
         if self.node.get_own_state().is_err() {
             return;
         }

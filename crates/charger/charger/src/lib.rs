@@ -17,6 +17,7 @@ mod resources;
 mod sale;
 mod sale_exchange;
 mod session_control;
+mod successor_log;
 mod transfer;
 mod tuning;
 mod write_limit;

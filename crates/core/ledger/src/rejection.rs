@@ -66,6 +66,10 @@ pub enum Violation {
     RepeatedFormatSelection,
     #[error("the log has already selected ledger key={0}")]
     RepeatedKeySelection(KeyId),
+    #[error("it follows the terminal entry")]
+    EndedLog,
+    #[error("only the first entry of a log can cite an abandoned log")]
+    MisplacedContinuation,
     #[error("too many sessions are open")]
     TooManyOpenSessions,
     #[error("the log has used up its write budget")]

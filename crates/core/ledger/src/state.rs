@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
-use cowbridge_fba::PlanSwitch;
+use cowbridge_fba::{PlanId, PlanSwitch};
 use cowbridge_protocol::{
     ChannelLink, ChargerId, ChargerReport, Directory, DriverId, Entry, Epoch, Hash, KeyId, LedgerFormat, LinkRewind,
     Openings, Operation, PrivateRecord, RecordNumber, Signature, Signed, TransferOrder,
@@ -342,6 +342,12 @@ impl LogState {
 
     pub fn list_plan_switches(&self) -> &[PlanSwitch] {
         &self.plan_switches
+    }
+
+    /// Returns whether the last entry is a terminal one.
+    #[inline]
+    pub fn is_ended(&self) -> bool {
+        self.plan_switches.last().is_some_and(|switch| switch.plan == PlanId::PENDING)
     }
 
     pub fn get_last_report(&self) -> Option<&DatedReport> {

@@ -113,6 +113,9 @@ impl<'a, C: Citations> Transition<'a, C> {
     }
 
     pub(crate) fn run(mut self, entry: &Entry, postings: &mut Vec<Posting>) -> Result<(), Rejection> {
+        if self.state.is_ended() {
+            return Err(Violation::EndedLog.into());
+        }
         let posting_count = postings.len();
         let result = entry
             .operations
@@ -169,6 +172,9 @@ impl<'a, C: Citations> Transition<'a, C> {
             }
             Operation::SelectKey(id) => return self.select_key(id),
             Operation::SwitchPlan { record } => return self.switch_plan(self.resolve_record(record)),
+            Operation::EndLog => return Ok(self.end_log()?),
+            Operation::ContinueLog(_) if self.state.length == 0 => return Ok(()),
+            Operation::ContinueLog(_) => return Err(Violation::MisplacedContinuation.into()),
             Operation::Report(report) => {
                 self.report = Some(report);
                 return Ok(self.spend_budget(REPORT_COST)?);
@@ -201,6 +207,8 @@ impl<'a, C: Citations> Transition<'a, C> {
             Operation::SelectEpoch(_)
             | Operation::SelectFormat
             | Operation::SelectKey(_)
+            | Operation::EndLog
+            | Operation::ContinueLog(_)
             | Operation::Report(_)
             | Operation::SwitchPlan { .. }
             | Operation::CiteAllowance { .. } => {
@@ -305,6 +313,16 @@ impl<'a, C: Citations> Transition<'a, C> {
             return Err(Dependency::Record(record).into());
         }
         self.state.plan_switches.push(PlanSwitch { plan, length: self.state.length + 1 });
+        self.undo_log.push(Undo::SwitchPlan);
+        Ok(())
+    }
+
+    /// The terminal entry switches to the plan that nobody follows. It costs no write budget, which may be used up.
+    fn end_log(&mut self) -> Result<(), Violation> {
+        if self.state.is_ended() {
+            return Err(Violation::EndedLog);
+        }
+        self.state.plan_switches.push(PlanSwitch { plan: PlanId::PENDING, length: self.state.length + 1 });
         self.undo_log.push(Undo::SwitchPlan);
         Ok(())
     }

@@ -20,8 +20,8 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// Returns `None` at the office.
-    pub(crate) fn get_own_log(&self) -> Option<ChargerId> {
+    /// Returns the charger's first index, or `None` at the office.
+    pub(crate) fn get_voter(&self) -> Option<ChargerId> {
         match self.peer {
             Peer::Charger(charger) => Some(charger),
             Peer::Office => None,

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use cowbridge_fba::{EchoRule, PlanId, QuorumSet};
 use unicode_normalization::UnicodeNormalization;
 
+use crate::abandonment::Abandonments;
 use crate::enrolments::Enrolments;
 use crate::reservations::Reservations;
 use crate::{
-    BatchVerifier, ChargerId, ChargerInfo, DecodeError, Hash, KeyChanges, LedgerFormat, MAX_CHARGER_COUNT, PublicKey,
-    PublicRecord, Publication, Record, RecordNumber, Roster, SharedCache, Signable, Signature, Signed, ValidatorPlans,
-    Valleys,
+    Abandonment, BatchVerifier, ChargerId, ChargerInfo, DecodeError, Hash, KeyChanges, LedgerFormat, MAX_CHARGER_COUNT,
+    PublicKey, PublicRecord, Publication, Record, RecordNumber, Roster, SharedCache, Signable, Signature, Signed,
+    ValidatorPlans, Valleys,
 };
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -34,6 +35,7 @@ pub struct Directory {
     roster: Arc<Roster>,
     valleys: Arc<Valleys>,
     joined: Enrolments,
+    pub(crate) abandonments: Abandonments,
     pub(crate) reservations: Reservations,
     retired: BTreeSet<ChargerId>,
     /// Of several records for one charger, the highest number stands.
@@ -66,6 +68,7 @@ impl Directory {
             network: roster.compute_network_id(),
             roster: Arc::new(roster),
             joined: Enrolments::default(),
+            abandonments: Abandonments::default(),
             reservations: Reservations::new(),
             retired: BTreeSet::new(),
             successors: BTreeMap::new(),
@@ -119,12 +122,18 @@ impl Directory {
     }
 
     pub fn get_charger(&self, charger: ChargerId) -> Option<&ChargerInfo> {
-        self.roster.chargers.get(charger.to_index()).or_else(|| Some(&self.joined.find_enrolment(charger)?.info))
+        let info = self
+            .roster
+            .chargers
+            .get(charger.to_index())
+            .or_else(|| Some(&self.joined.find_enrolment(charger)?.info))?;
+        Some(self.abandonments.find_info(charger).unwrap_or(info))
     }
 
     /// Lists the enrolled chargers in ascending order. Their indexes have gaps.
     pub fn list_chargers(&self) -> impl Iterator<Item = (ChargerId, &ChargerInfo)> + Clone {
-        (0..).map(ChargerId).zip(&self.roster.chargers).chain(self.joined.list_chargers())
+        let chargers = (0..).map(ChargerId).zip(&self.roster.chargers).chain(self.joined.list_chargers());
+        chargers.map(|(charger, info)| (charger, self.abandonments.find_info(charger).unwrap_or(info)))
     }
 
     pub fn find_charger(&self, name: &str) -> Option<ChargerId> {
@@ -146,10 +155,12 @@ impl Directory {
     /// one: a branch by either key may be final somewhere, so both keys stay valid, and all voting on it stops.
     pub fn is_contested(&self, charger: ChargerId) -> bool {
         self.joined.find_enrolment(charger).is_some_and(|enrolment| enrolment.keys.len() > 1)
+            || self.abandonments.is_contested(charger)
     }
 
+    /// An abandoned log counts too. For the standing of its charger, ask about [`Self::find_current_log`].
     pub fn is_retired(&self, charger: ChargerId) -> bool {
-        self.retired.contains(&charger) || self.is_contested(charger)
+        self.retired.contains(&charger) || self.is_contested(charger) || self.is_abandoned(charger)
     }
 
     /// Returns whether the office has announced the retirement of `charger`, and has not cancelled it.
@@ -175,7 +186,12 @@ impl Directory {
     }
 
     fn find_successor(&self, charger: ChargerId) -> Option<ChargerId> {
-        self.successors.get(&charger).map(|&(_, successor)| successor).filter(|&successor| successor != charger)
+        self.find_newest_succession(charger).map(|(_, successor)| successor).filter(|&successor| successor != charger)
+    }
+
+    /// A successor log cannot be withdrawn, so it precedes any replacement.
+    fn find_newest_succession(&self, charger: ChargerId) -> Option<(RecordNumber, ChargerId)> {
+        self.abandonments.find_succession(charger).or_else(|| self.successors.get(&charger).copied())
     }
 
     /// Returns the charger that `successor` was enrolled to replace, if that replacement no longer holds.
@@ -242,7 +258,7 @@ impl Directory {
 
     /// Returns the newest record that names a successor of `charger`, or withdraws one.
     pub fn find_succession(&self, charger: ChargerId) -> Option<&Arc<Record>> {
-        self.public_records.get(&self.successors.get(&charger)?.0)
+        self.public_records.get(&self.find_newest_succession(charger)?.0)
     }
 
     /// Lists the enrolment of `charger`, and the records that make it a successor.
@@ -315,15 +331,11 @@ impl Directory {
             PublicRecord::SealLog { log, heads } => self.plans.insert_seal(*log, heads),
             PublicRecord::EnrolCharger { charger, info }
             | PublicRecord::EnrolChargerUnderPlan { charger, info, .. } => {
-                if (self.roster.chargers.len()..MAX_CHARGER_COUNT).contains(&charger.to_index())
-                    && self.joined.insert_enrolment(*charger, record.value.number, info)
-                {
-                    let plan =
-                        if let PublicRecord::EnrolChargerUnderPlan { plan, .. } = public { Some(plan) } else { None };
-                    self.plans.set_first_plan(*charger, plan);
-                    Arc::make_mut(&mut self.valleys).assign_charger(*charger, &info.valley);
-                }
+                let plan =
+                    if let PublicRecord::EnrolChargerUnderPlan { plan, .. } = public { Some(plan) } else { None };
+                self.insert_enrolment(record.value.number, (*charger, info), plan);
             }
+            PublicRecord::AbandonLog(abandonment) => self.insert_abandonment(record.value.number, abandonment),
             PublicRecord::PublishRelease(publication) => {
                 if self.publication.as_ref().is_none_or(|&(number, _)| number < record.value.number) {
                     let publication =
@@ -336,9 +348,7 @@ impl Directory {
             }
             PublicRecord::RetireCharger { charger } => _ = self.retired.insert(*charger),
             PublicRecord::ReplaceCharger { charger, successor } => {
-                let entry = (record.value.number, *successor);
-                self.successors.entry(*charger).and_modify(|held| *held = entry.max(*held)).or_insert(entry);
-                self.predecessors.extend((charger != successor).then_some((*successor, *charger)));
+                self.insert_succession(record.value.number, *charger, *successor)
             }
             PublicRecord::AnnounceRetirement { charger, is_retiring } => {
                 let notice = (record.value.number, *is_retiring);
@@ -351,6 +361,38 @@ impl Directory {
         }
         self.public_records.insert(record.value.number, record.clone());
         Some(public)
+    }
+
+    fn is_joinable(&self, charger: ChargerId) -> bool {
+        (self.roster.chargers.len()..MAX_CHARGER_COUNT).contains(&charger.to_index())
+    }
+
+    fn insert_enrolment(
+        &mut self,
+        number: RecordNumber,
+        (charger, info): (ChargerId, &ChargerInfo),
+        plan: Option<RecordNumber>,
+    ) {
+        if self.is_joinable(charger) && self.joined.insert_enrolment(charger, number, info) {
+            self.plans.set_first_plan(charger, plan);
+            Arc::make_mut(&mut self.valleys).assign_charger(charger, &info.valley);
+        }
+    }
+
+    fn insert_succession(&mut self, number: RecordNumber, charger: ChargerId, successor: ChargerId) {
+        let entry = (number, successor);
+        self.successors.entry(charger).and_modify(|held| *held = entry.max(*held)).or_insert(entry);
+        self.predecessors.extend((charger != successor).then_some((successor, charger)));
+    }
+
+    fn insert_abandonment(&mut self, number: RecordNumber, Abandonment { log, successor }: &Abandonment) {
+        let successor = successor.as_ref().filter(|successor| self.is_joinable(successor.log));
+        self.abandonments.insert_abandonment(number, *log, successor);
+        let Some(successor) = successor else { return };
+        let plan = if let PlanId::Published(plan) = successor.first_plan { Some(plan) } else { None };
+        self.insert_enrolment(number, (successor.log, &successor.info), plan);
+        self.plans.insert_start(successor.first_plan, &[successor.log]);
+        self.insert_succession(number, *log, successor.log);
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Every decoder here is bounded by the length of its input and returns an error on anything malformed.
 
+mod abandonment;
 mod account_report;
 mod annex;
 mod ans;
@@ -57,6 +58,7 @@ mod validator_plan;
 mod valleys;
 mod value_pool;
 
+pub use abandonment::{Abandonment, SuccessorLog};
 pub use account_report::{
     AccountRow, AccountRows, EntryId, GrantList, GrantTotals, IncomingTransfer, MAX_LISTED_GRANT_COUNT,
 };

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChannelLink, ChargerId, ChargerReport, DriverId, Epoch, KeyId, LedgerFormat, RecordNumber, Signable, Signed,
+    ChannelLink, ChargerId, ChargerReport, Claim, DriverId, Epoch, KeyId, LedgerFormat, RecordNumber, Signable, Signed,
 };
 
 /// The most bytes of operations in one entry, and also the most bytes of authorizations.
@@ -132,6 +132,10 @@ pub enum Operation {
     SwitchPlan {
         record: RecordNumber,
     },
+    /// Makes this the *terminal entry* of an abandoned log. Any later entry is invalid.
+    EndLog,
+    /// In the first entry of a successor log: the last head of the abandoned log. Only the office reads it.
+    ContinueLog(Box<Claim>),
 }
 
 impl Operation {

@@ -187,6 +187,7 @@ pub enum PublicRecord {
     },
     /// Replaces all outages of each charger that it names. The highest record number stands.
     AnnounceOutages(Vec<(ChargerId, Vec<crate::Outage>)>),
+    AbandonLog(crate::Abandonment),
 }
 
 impl PublicRecord {
@@ -206,6 +207,7 @@ impl PublicRecord {
             Self::EnrolCharger { charger, info } | Self::EnrolChargerUnderPlan { charger, info, .. } => {
                 Some((*charger, info))
             }
+            Self::AbandonLog(abandonment) => abandonment.successor.as_ref().map(|it| (it.log, &it.info)),
             _ => None,
         }
     }

@@ -79,8 +79,13 @@ impl Wallet {
         let output = receive(contact, &mut self.phone, bytes).with_code(ContactFailed)?;
         // The app tracks which receipts have been on screen, and shows the others instead of the payment form.
         self.phone.mark_receipts_seen(|_| true).with_code(WalletDamaged)?;
+        // A label outlasts the charger's move to a successor log.
+        let find_voter = |peer| match peer {
+            Peer::Charger(log) => Some(self.phone.get_directory().get_voter(log)),
+            Peer::Office => None,
+        };
         match contact.get_outcome().peer.zip(*expected_peer) {
-            Some((peer, expected)) if peer != expected => {
+            Some((peer, expected)) if find_voter(peer) != find_voter(expected) => {
                 Err(WrongCharger.build_error(format!("peer={peer:?} is not expected_peer={expected:?}")))
             }
             _ => Ok(output),

@@ -136,7 +136,8 @@ impl Phone {
 
     /// Returns whether the charger is enrolled, not retired, and not convicted by a proof that this phone has verified.
     pub fn is_usable(&self, charger: ChargerId) -> bool {
-        let is_convicted = self.relay.evidence.has_proof(charger);
+        let is_convicted =
+            self.region.directory.list_charger_logs(charger).any(|log| self.relay.evidence.has_proof(log));
         self.region.directory.get_charger(charger).is_some()
             && !self.region.directory.is_retired(charger)
             && !is_convicted

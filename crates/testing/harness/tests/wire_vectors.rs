@@ -222,6 +222,19 @@ fn build_vectors() -> Vec<Value> {
     );
     let selection = Entry { elapsed_minutes: 0, operations: vec![Operation::SelectKey(id)] };
     vectors.add_vector("entry that selects that key", &selection, selection.encode(LedgerFormat::VERSION_3));
+    let head = cowbridge_protocol::Claim { length: 70, hash: [7; 32] };
+    for (name, operation, format) in [
+        ("terminal entry", Operation::EndLog, LedgerFormat::VERSION_3),
+        ("first entry of a successor log", Operation::ContinueLog(head.into()), LedgerFormat::BASE),
+    ] {
+        let entry = Entry { elapsed_minutes: 0, operations: vec![operation] };
+        vectors.add_vector(name, &entry, entry.encode(format));
+    }
+    let (voter, info) = (ChargerId(0), directory.get_charger(ChargerId(0)).unwrap().clone());
+    let first_plan = cowbridge_fba::PlanId::Published(64);
+    let successor = Some(cowbridge_protocol::SuccessorLog { log: ChargerId(9), voter, info, first_plan });
+    let abandonment = PublicRecord::AbandonLog(cowbridge_protocol::Abandonment { log: voter, successor });
+    vectors.add_vector("body of an abandonment", &abandonment, encode(&abandonment));
     let content = RecordContent::new_rekeyed(192, (&packed.0, &packed.1), false, network, (&keys, id));
     vectors.add_vector("record 192, under that key", packed, encode(&Record::sign(content, network, &office_key)));
     let (mut directory, mut keys) = (directory.clone(), keys);

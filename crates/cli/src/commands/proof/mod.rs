@@ -80,6 +80,8 @@ fn export_proof(ExportArguments { charger: name, config, output }: ExportArgumen
     let charger = ChargerConfig::read(&config)?.inspect_charger()?;
     let (node, directory) = (charger.get_node(), charger.get_node().get_replica().get_directory());
     let accused = directory.find_charger(&name).with_context(|| format!("charger {name:?} is not in the roster"))?;
+    let accused =
+        directory.list_charger_logs(accused).find(|id| node.get_evidence().contains_key(id)).unwrap_or(accused);
     let evidence = node.get_evidence().get(&accused).cloned();
     let evidence = evidence.with_context(|| format!("this charger holds no evidence against {name:?}"))?;
     let enrolment = directory.get_enrolment(accused).cloned();

@@ -298,7 +298,7 @@ impl Committee {
 
     /// Returns the lengths that a quorum of `federation` claims to have accepted, on whatever branches.
     pub fn find_claimed_quorum_lengths(&self, federation: &Federation, batch: usize, replica: &Replica) -> Lanes {
-        federation.find_quorum_lengths(|id| match Some(id) == replica.get_own_log() {
+        federation.find_quorum_lengths(|id| match Some(id) == replica.get_voter() {
             true => replica.collect_lanes(self.valley, batch, Log::get_accepted),
             false => self.members.get_claimed_accepts(id, batch),
         })

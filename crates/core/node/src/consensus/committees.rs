@@ -148,7 +148,7 @@ impl Committees {
     pub fn insert_statement(&mut self, statement: &Arc<Statement>, replica: &mut Replica, time: i64) -> Insertion {
         let Statement { signer, scope, .. } = **statement;
         if !self.statements.is_requested(signer, scope)
-            && Some(signer) != replica.get_own_log()
+            && Some(signer) != replica.get_voter()
             && self.committees.iter().any(|committee| committee.is_member(signer))
         {
             self.statements.note_interest(signer, scope, time);
@@ -179,9 +179,9 @@ impl Committees {
 
     /// Adopts the interest in a phone's summary.
     pub fn merge_interest(&mut self, positions: &[StatementPosition], replica: &mut Replica, time: i64) {
-        let own_log = replica.get_own_log();
+        let voter = replica.get_voter();
         let list_requests =
-            |cache: &StatementCache| own_log.map(|id| Scope::BOTH.map(|scope| cache.is_requested(id, scope)));
+            |cache: &StatementCache| voter.map(|id| Scope::BOTH.map(|scope| cache.is_requested(id, scope)));
         let old_requests = list_requests(&self.statements);
         self.statements.merge_interest(positions, time);
         // A new voter verifies more, and a former validator covers more logs.
@@ -223,7 +223,7 @@ impl Committees {
                 }
             }
         }
-        if let Some(id) = replica.get_own_log().filter(|_| self.is_validator()) {
+        if let Some(id) = replica.get_voter().filter(|_| self.is_validator()) {
             self.statements.note_interest(id, Scope::Primary, time);
         }
     }

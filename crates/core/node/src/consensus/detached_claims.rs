@@ -68,7 +68,7 @@ impl Round<'_> {
     ) -> bool {
         let (log, valley) = (self.replica.get_log(id), self.replica.get_directory().get_valleys().find_valley(id));
         let old_length = log.get_ballot().get_length(side);
-        let extends_claim = match self.replica.get_own_log().and_then(|own_log| backed.get(&(own_log, side))) {
+        let extends_claim = match self.replica.get_voter().and_then(|voter| backed.get(&(voter, side))) {
             Some(old_branch) => old_branch.count_common_entries(branch) == old_length,
             None => log.can_claim(side) && old_length <= branch.common_length,
         };

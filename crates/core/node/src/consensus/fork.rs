@@ -153,8 +153,8 @@ impl Round<'_> {
         for (&(member, side), branch) in &backed_branches {
             self.consensus.committees.raise_backing(member, side, id, branch.common_length, self.replica);
         }
-        if let Some(own_log) = self.replica.get_own_log() {
-            backed_branches.extend(own_branches.iter().map(|(side, branch)| ((own_log, *side), branch)));
+        if let Some(voter) = self.replica.get_voter() {
+            backed_branches.extend(own_branches.iter().map(|(side, branch)| ((voter, *side), branch)));
         }
         for trace in traces.values() {
             if let Trace::Complete(branch) = trace
@@ -197,7 +197,7 @@ impl Round<'_> {
         let Some(committee) = self.consensus.committees.find_committee(id, self.replica) else { return 0 };
         let (log, valleys) = (self.replica.get_log(id), self.replica.get_directory().get_valleys());
         let get_length = |member: ChargerId, side: Side| {
-            let followed = match Some(member) == self.replica.get_own_log() {
+            let followed = match Some(member) == self.replica.get_voter() {
                 true => log.get_length(side),
                 false => committee.get_backed_length(member, side, id, valleys),
             };

@@ -30,8 +30,7 @@ impl Round<'_> {
     }
 
     fn insert_verified_statement(&mut self, statement: &Arc<Statement>, time: i64) {
-        if Some(statement.signer) == self.replica.get_own_log()
-            && statement.counter > self.store.get_statement_counter()
+        if Some(statement.signer) == self.replica.get_voter() && statement.counter > self.store.get_statement_counter()
         {
             self.evidence.halt_signing("a statement", self.store);
         }

@@ -138,7 +138,7 @@ impl Consensus {
     /// Returns whether some charger requests this node's statements of `scope`.
     pub fn is_publishing(&self, scope: Scope, replica: &Replica, store: &Store) -> bool {
         !store.is_halted()
-            && replica.get_own_log().is_some_and(|id| self.committees.get_statements().is_requested(id, scope))
+            && replica.get_voter().is_some_and(|id| self.committees.get_statements().is_requested(id, scope))
     }
 
     /// Returns whether the node validates `valley`, or its statements cover a log of it.

@@ -50,9 +50,9 @@ impl PlanStatus {
         let has_heard_quorum = federation.find_quorum_lengths(|_| [1]) == [1];
         let is_handed_over = has_heard_quorum
             && valley.logs.chunks(LANE_COUNT).enumerate().all(|(batch, logs)| {
-                logs.iter()
-                    .zip(committee.find_claimed_quorum_lengths(federation, batch, replica))
-                    .all(|(&log, length)| length >= get_handover_length(log))
+                logs.iter().zip(committee.find_claimed_quorum_lengths(federation, batch, replica)).all(
+                    |(&log, length)| length >= get_handover_length(log) || replica.get_directory().is_abandoned(log),
+                )
             });
         let has_earlier_open_plan = succession.list_plans().iter().any(|other| other.is_open && other.plan < plan);
         let is_unswitched =

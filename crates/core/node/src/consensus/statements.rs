@@ -33,12 +33,14 @@ impl Round<'_> {
     fn describe_log(&self, id: ChargerId) -> LogClaims {
         let (log, claims) = (self.replica.get_log(id), Side::ALL.map(|side| self.find_detached_claim(id, side)));
         let can_name = |side| log.can_claim(side) || claims[side as usize].is_some();
-        // Nobody needs the hash of a retired log that is final throughout. A fork would be convicted or contested.
+        // Nobody needs the hash of a retired log that is final throughout, or of an abandoned one, whose last
+        // claims bound nothing. A fork would be convicted or contested.
         let is_concluded = || {
             self.replica.get_directory().is_retired(id)
                 && !self.evidence.is_convicted(id)
                 && !self.replica.get_directory().is_contested(id)
-                && log.get_ballot().get_backed() == log.get_finalized()
+                && (log.get_ballot().get_backed() == log.get_finalized()
+                    || self.replica.get_directory().is_abandoned(id))
         };
         LogClaims {
             log: id,
@@ -97,7 +99,7 @@ impl Round<'_> {
         });
         let sections = sections.collect::<Option<_>>()?;
         Some(StatementDraft {
-            signer: self.replica.get_own_log()?,
+            signer: self.replica.get_voter()?,
             scope,
             counter,
             sections,
@@ -119,7 +121,7 @@ impl Round<'_> {
         let is_old = self.consensus.statement_time.is_some_and(|last| time.abs_diff(last) >= MAX_STATEMENT_AGE_S);
         let is_cached = |scope| {
             let statements = self.consensus.committees.get_statements();
-            self.replica.get_own_log().and_then(|id| statements.get_statement(id, scope)).is_some_and(|statement| {
+            self.replica.get_voter().and_then(|id| statements.get_statement(id, scope)).is_some_and(|statement| {
                 let read_fields = |it: &Extensions| (Acknowledgement::read_from(it), it.read_plan_consent());
                 read_fields(&statement.extensions) == read_fields(&self.draft_extensions())
             })

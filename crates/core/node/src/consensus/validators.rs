@@ -181,7 +181,7 @@ impl Validators {
 /// cannot: it replaces credit there on the word of those plans.
 fn is_concluded(id: ChargerId, replica: &Replica) -> bool {
     let (directory, log) = (replica.get_directory(), replica.get_log(id));
-    replica.get_own_log().is_some()
+    replica.get_voter().is_some()
         && directory.is_retired(id)
         && !directory.is_contested(id)
         && [log.get_held(), log.get_ballot().get_backed()] == [log.get_finalized(); 2]
@@ -199,14 +199,14 @@ fn is_under_plan(log: ChargerId, plan: PlanId, replica: &Replica) -> bool {
 fn list_followed_plans(valley: ValleyIndex, policy: &QuorumPolicy, replica: &Replica) -> Vec<FollowedPlan> {
     let (valleys, plans) = (replica.get_directory().get_valleys(), replica.get_directory().get_plans());
     let (name, own_valley) =
-        (&valleys.get_valley(valley).name, replica.get_own_log().and_then(|id| valleys.find_valley(id)));
+        (&valleys.get_valley(valley).name, replica.get_voter().and_then(|id| valleys.find_valley(id)));
     let configured_rule = policy.get_rule(name);
     // The members of one set for several valleys are spread out, and what they vote on has to cross the valleys
     // between. Online phones put the office between any two valleys.
     let follow = |plan, rule: QuorumRule, echo_rule, is_shared: bool| {
         let nodes = rule.quorum_set.collect_nodes();
         let is_nearby = is_shared
-            || replica.get_own_log().is_none()
+            || replica.get_voter().is_none()
             || own_valley == Some(valley)
             || nodes.iter().any(|&id| valleys.find_valley(id) == own_valley);
         FollowedPlan {
@@ -215,7 +215,7 @@ fn list_followed_plans(valley: ValleyIndex, policy: &QuorumPolicy, replica: &Rep
             echo_rule,
             is_open: true,
             is_ratifier: false,
-            is_validator: replica.get_own_log().is_some_and(|id| nodes.contains(&id)),
+            is_validator: replica.get_voter().is_some_and(|id| nodes.contains(&id)),
             is_nearby,
         }
     };
@@ -255,7 +255,7 @@ fn build_succession<'a>(
     follows_oversized_sets: bool,
 ) -> Succession {
     let build_plan = |followed: &FollowedPlan| {
-        let mut federation = followed.rule.build_plan_federation(replica.get_own_log(), followed.echo_rule.clone());
+        let mut federation = followed.rule.build_plan_federation(replica.get_voter(), followed.echo_rule.clone());
         federation.follow_oversized_sets(follows_oversized_sets);
         PlanFederation { plan: followed.plan, is_open: followed.is_open, is_ratifier: followed.is_ratifier, federation }
     };

@@ -56,6 +56,11 @@ impl EvidenceStore {
         self.convictions.contains_key(&charger)
     }
 
+    /// See [`Node::find_conviction`](crate::Node::find_conviction).
+    pub fn find_conviction(&self, log: ChargerId, replica: &Replica) -> Option<&Arc<Evidence>> {
+        replica.get_directory().list_charger_logs(log).find_map(|id| self.convictions.get(&id))
+    }
+
     pub fn drop_matched_receipts(&mut self, replica: &Replica) {
         self.unmatched_receipts.remove_held(replica);
     }
@@ -172,7 +177,7 @@ impl EvidenceStore {
         self.convictions.insert(charger, evidence);
         replica.drop_out_of_order_blocks(charger);
         replica.mark_dirty(charger);
-        if Some(charger) == replica.get_own_log() {
+        if Some(replica.get_directory().get_voter(charger)) == replica.get_voter() {
             self.halt_signing("conflicting or invalid data", store);
         }
     }
@@ -192,7 +197,7 @@ impl EvidenceStore {
     /// See [`Node::is_in_good_standing`](crate::Node::is_in_good_standing).
     pub fn is_in_good_standing(&self, charger: ChargerId, replica: &Replica) -> bool {
         let is_stopped = replica.list_logs().get(charger.to_index()).is_some_and(|log| log.get_ballot().is_stopped());
-        !is_stopped && !self.is_convicted(charger) && !replica.get_directory().is_retired(charger)
+        !is_stopped && self.find_conviction(charger, replica).is_none() && !replica.get_directory().is_retired(charger)
     }
 
     /// Saves what lets other nodes check this node's accusations: their times, and the paths of double votes.

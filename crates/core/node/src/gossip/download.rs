@@ -54,7 +54,7 @@ impl Offer<'_> {
         sender.send_evidence(&mut evidence, LIMITS.evidence.scale_bytes(window_bytes));
         if !phone.keys.is_empty() {
             let order =
-                KeyPageOrder { directory: self.replica.get_directory(), charger: self.replica.get_own_log(), salt };
+                KeyPageOrder { directory: self.replica.get_directory(), charger: self.replica.get_voter(), salt };
             let budget_bytes = LIMITS.key_pages.scale_bytes(window_bytes);
             self.gossip.key_pages.send_pages(&mut sender, order, budget_bytes, |id, it| phone.requests_key(id, it));
         }

@@ -49,6 +49,11 @@ pub(crate) struct Offer<'a> {
 }
 
 impl Gossip {
+    /// Forgets the positions in the own log, which is a new one.
+    pub fn reset_own_log(&mut self) {
+        (self.taken_length, self.own_cursor) = (0, None);
+    }
+
     pub fn open(replica: &Replica) -> Result<Self, StorageError> {
         Ok(Self {
             arrivals: Arrivals::default(),

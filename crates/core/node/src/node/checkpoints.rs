@@ -9,7 +9,7 @@ impl Node {
     /// Returns the checkpoint of `valley` that this charger would propose in `round`.
     pub fn draft_checkpoint(&self, valley: ValleyIndex, round: u32) -> Option<Checkpoint> {
         let succession = self.consensus.list_committees()[usize::from(valley)].get_succession();
-        draft_checkpoint(valley, succession, (round, self.replica.get_own_log()?), &self.replica)
+        draft_checkpoint(valley, succession, (round, self.replica.get_voter()?), &self.replica)
     }
 
     /// Returns whether this node may sign `checkpoint`.

@@ -120,12 +120,11 @@ impl Contact {
         node.require_storage().map_err(crate::NodeError::from)?;
         match (&mut self.phase, self.link.get_handshake_hash()) {
             (Phase::Handshake, Some(&handshake_hash)) => {
-                let identity = &node.identity;
-                let binding = LinkBinding { handshake_hash, peer: identity.peer };
-                let binding = node.replica.get_directory().sign_value(&identity.secret_key, binding);
-                let enrolment = identity.enrolment.clone();
+                let (peer, enrolment) = node.describe_peer();
+                let binding = LinkBinding { handshake_hash, peer };
+                let binding = node.replica.get_directory().sign_value(&node.identity.secret_key, binding);
                 self.link.send(&Message::Hello(Hello {
-                    peer: identity.peer,
+                    peer,
                     enrolment,
                     signature: binding.signature,
                     salt: self.salt,

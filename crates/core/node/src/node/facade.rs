@@ -92,6 +92,16 @@ impl Node {
         self.evidence.is_in_good_standing(charger, &self.replica)
     }
 
+    /// Like [`Self::is_in_good_standing`], for the charger of `log`, which may have moved on to a successor log.
+    pub fn is_charger_in_good_standing(&self, log: ChargerId) -> bool {
+        self.is_in_good_standing(self.replica.get_directory().find_current_log(log))
+    }
+
+    /// Returns the evidence against the charger of `log`, from any of its logs.
+    pub fn find_conviction(&self, log: ChargerId) -> Option<&Arc<Evidence>> {
+        self.evidence.find_conviction(log, &self.replica)
+    }
+
     /// Returns the members whose latest statement says that they will never again echo an entry of `log`.
     pub fn list_last_claims(&self, log: ChargerId) -> impl Iterator<Item = (ChargerId, crate::LastClaims)> {
         self.consensus.list_last_claims(log, &self.replica)

@@ -23,24 +23,27 @@ impl Node {
     /// charger follows the ledger, and may vote, until a key change excludes it.
     pub fn list_key_recipients(&self, id: KeyId) -> impl Iterator<Item = ChargerId> {
         let (replica, directory) = (&self.replica, self.replica.get_directory());
-        let holds_key = move |charger| match Some(charger) == replica.get_own_log() {
+        let holds_key = move |charger| match Some(charger) == replica.get_voter() {
             true => replica.get_ledger_keys().has_key(id),
             false => {
-                replica.get_selected_key(charger).is_some_and(|it| directory.get_key_changes().includes_key(it, id))
+                let mut selected_ids =
+                    directory.list_charger_logs(charger).filter_map(|log| replica.get_selected_key(log));
+                selected_ids.any(|it| directory.get_key_changes().includes_key(it, id))
             }
         };
         let chargers = directory.get_valleys().list_valleys().flat_map(|(_, valley)| &valley.logs).copied();
         chargers.filter(move |&charger| {
-            !holds_key(charger)
+            !directory.is_successor_log(charger)
+                && !holds_key(charger)
                 && !directory.get_key_changes().is_excluded(charger)
                 && (self.is_in_good_standing(charger)
-                    || directory.is_retired(charger) && !self.evidence.is_convicted(charger))
+                    || directory.is_retired(charger) && self.find_conviction(charger).is_none())
         })
     }
 
     /// Returns why this charger cannot read entries under the newest key that it has heard of.
     pub fn find_key_absence(&self) -> Option<KeyAbsence> {
-        if self.replica.get_directory().get_key_changes().is_excluded(self.replica.get_own_log()?) {
+        if self.replica.get_directory().get_key_changes().is_excluded(self.replica.get_voter()?) {
             return Some(KeyAbsence::Excluded);
         }
         let is_missing = |id| !self.replica.get_ledger_keys().has_key(id);

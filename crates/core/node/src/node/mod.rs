@@ -12,6 +12,7 @@ mod release_files;
 mod reporting;
 mod status;
 mod stop_requests;
+mod successor_log;
 #[cfg(feature = "tamper")]
 mod tamper;
 mod valley_selection;
@@ -77,8 +78,13 @@ impl Node {
         if let Some(enrolment) = &identity.enrolment {
             replica.apply_public_record(enrolment);
         }
+        for change in store.list_log_changes() {
+            replica.apply_public_record(&change.record);
+            replica.set_own_log(change.successor);
+        }
         let evidence = EvidenceStore::open(store.load_data(&mut replica)?, &replica)?;
-        if identity.get_own_log().is_some() {
+        successor_log::resume_successor_log(&mut store, &mut replica)?;
+        if identity.get_voter().is_some() {
             replica.hold_installed_records();
             store.restore_cited_records(&mut replica);
             store.restore_closures(&mut replica);

@@ -48,6 +48,7 @@ impl Node {
     /// joint key, and no log can return to a key. The entry is under the previous key, so it has nothing else in it.
     pub fn select_write_key(&mut self, time: i64) -> Result<(), NodeError> {
         self.guard_keys();
+        self.begin_successor_log(time)?;
         let state = self.get_own_state()?;
         match self.replica.get_write_key().filter(|&id| state.list_key_ids().all(|selected| selected != id)) {
             Some(id) => self.append_operations(vec![Operation::SelectKey(id)], &[], time).map(drop),
@@ -55,7 +56,7 @@ impl Node {
         }
     }
 
-    fn append_operations(
+    pub(super) fn append_operations(
         &mut self,
         operations: Vec<Operation>,
         authorizations: &[u8],

@@ -71,6 +71,10 @@ impl Serialize for AllowanceIndex {
 }
 
 impl AllowanceIndex {
+    pub fn clear_own_records(&mut self) {
+        (self.0.own_allowance, self.0.own_recalls) = Default::default();
+    }
+
     pub fn insert_record(&mut self, number: RecordNumber, record: Option<&PrivateRecord>, own_log: Option<ChargerId>) {
         let Indexes { own_allowance, own_recalls, write_offs, pages } = &mut self.0;
         let page = pages.entry(number / PAGE_LENGTH).or_insert_with(|| vec![UNINDEXED_TAG; PAGE_LENGTH as usize]);

@@ -164,6 +164,7 @@ impl Decoder {
                 Operation::SwitchPlan { record } => {
                     self.plan_switches.push(PlanSwitch { plan: PlanId::Published(record), length: *length });
                 }
+                Operation::EndLog => self.plan_switches.push(PlanSwitch { plan: PlanId::PENDING, length: *length }),
                 _ => {}
             }
         }

@@ -40,6 +40,10 @@ impl Lookahead {
         &self.incoming_transfers[self.incoming_transfers.partition_point(|notice| notice.sequence < start)..]
     }
 
+    pub fn clear_incoming_transfers(&mut self) {
+        self.incoming_transfers.clear();
+    }
+
     /// `state` is the checked prefix of the log.
     fn decode_entries(&mut self, replica: &Replica, state: &LogState, limit: DecodingLimit) {
         let Self { decoder, first_account_index, drivers, incoming_transfers } = self;

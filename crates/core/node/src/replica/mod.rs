@@ -26,6 +26,7 @@ mod log_votes;
 mod lookahead;
 mod notices;
 mod out_of_order;
+mod own_log_change;
 mod records;
 mod scrub;
 mod store_cipher;
@@ -94,6 +95,7 @@ pub struct Replica {
     openings: Arc<Openings>,
     keyring: Keyring,
     own_log: Option<ChargerId>,
+    voter: Option<ChargerId>,
     store_cipher: StoreCipher,
     /// At least one per charger in the directory.
     logs: Vec<Log>,
@@ -118,7 +120,8 @@ impl Replica {
             keyring: Keyring::open(identity, key_guard, &mut network.directory),
             directory: network.directory,
             openings: network.openings,
-            own_log: identity.get_own_log(),
+            own_log: identity.get_voter(),
+            voter: identity.get_voter(),
             store_cipher: StoreCipher::new(identity),
             logs: Vec::new(),
             records: Records::default(),
@@ -131,9 +134,14 @@ impl Replica {
         }
     }
 
-    /// Returns `None` at the office.
-    pub(crate) fn get_own_log(&self) -> Option<ChargerId> {
+    /// Returns the log that this charger writes, or `None` at the office.
+    pub fn get_own_log(&self) -> Option<ChargerId> {
         self.own_log
+    }
+
+    /// Returns the index under which this charger votes, or `None` at the office. A successor log does not change it.
+    pub fn get_voter(&self) -> Option<ChargerId> {
+        self.voter
     }
 
     pub(crate) fn get_store_cipher(&self) -> &StoreCipher {
@@ -479,6 +487,10 @@ impl Replica {
             {
                 self.extend_logs(self.directory.count_logs());
                 self.mark_dirty(charger);
+            }
+            Some(PublicRecord::AbandonLog(abandonment)) => {
+                self.extend_logs(self.directory.count_logs());
+                self.mark_dirty(abandonment.log);
             }
             Some(PublicRecord::ChangeLedgerKey(change)) => self.keyring.derive_key(change.id),
             Some(PublicRecord::RetireCharger { charger }) if self.has_log(charger) => self.mark_dirty(charger),

@@ -210,10 +210,10 @@ impl Replica {
         true
     }
 
-    /// Applies every held record again. An earlier release archives the kinds that it cannot decode, but its snapshot
+    /// Applies every held record from `start` on again. An earlier release archives the kinds that it cannot decode, but its snapshot
     /// has them neither among the public records nor in an index.
-    pub(crate) fn reapply_records(&mut self) {
-        for number in self.records.held.clone().into_iter().flatten() {
+    pub(crate) fn reapply_records(&mut self, start: RecordNumber) {
+        for number in self.records.held.clone().into_iter().flat_map(|run| run.start.max(start)..run.end) {
             self.read_record(number).inspect(|record| self.apply_record(record));
         }
     }

@@ -27,6 +27,7 @@ impl AppliedEntry<'_> {
         let is_switch = self.state.list_plan_switches().last().is_some_and(|switch| switch.length == self.sequence + 1);
         let is_key_selection = self.state.get_key_id(self.sequence) != self.state.get_key_id(self.sequence + 1);
         match (is_switch, is_key_selection) {
+            _ if self.state.is_ended() => "end_log",
             (true, _) => "switch_plan",
             (_, true) => "select_key",
             _ => "report",

@@ -4,9 +4,10 @@ use cowbridge_protocol::{Directory, Segment, SegmentReader, Side};
 use cowbridge_storage::frames::read_next_frame;
 use cowbridge_storage::{Disk, StorageError};
 
-use super::guard_files::{BlockGuard, GuardFile, OwnGuard};
+use super::guard_files::{BLOCK_GUARD_FILE, BlockGuard, GuardFile, OWN_GUARD_FILE, OwnGuard};
 use super::journal::{JOURNAL_FILE, decode_journal_chains};
 use super::snapshot::{SNAPSHOT_FILE, decode_snapshot_chains};
+use super::successor_guard::SuccessorGuard;
 use super::vote_guard_file::{GuardedBallot, VoteGuard};
 use crate::{Identity, NodeError};
 
@@ -31,9 +32,10 @@ impl<'a> StoreCheck<'a> {
     /// Checks that the guard on `new` is readable, and still covers all that the guard on `old` has permitted to sign.
     pub fn check_guard(&self, old: &dyn Disk, new: &dyn Disk) -> Result<(), StoreCheckError> {
         let require = |is_kept: bool, subject| is_kept.then_some(()).ok_or(StoreCheckError::Retraction(subject));
-        let (old_own, new_own) = (OwnGuard::load(old)?, OwnGuard::load(new)?);
-        self.decode_segments(BlockGuard::FILE, &BlockGuard::load(new)?.blocks)?;
-        let tail = self.decode_segments(OwnGuard::FILE, &new_own.tail)?;
+        let log = SuccessorGuard::load(old)?.find_successor_log();
+        let (old_own, new_own) = (OwnGuard::load(old, log)?, OwnGuard::load(new, log)?);
+        self.decode_segments(BLOCK_GUARD_FILE, &BlockGuard::load(new, log)?.blocks)?;
+        let tail = self.decode_segments(OWN_GUARD_FILE, &new_own.tail)?;
         let find_hash = |length| tail.iter().find_map(|segment| segment.get_hash(length));
         require(new_own.head.is_none_or(|head| find_hash(head.length) == Some(&head.hash)), "the last own entry")?;
         if let Some(head) = old_own.head {

@@ -2,7 +2,7 @@
 //!
 //! The guard is three files, so that a sale rewrites only the smallest.
 
-use cowbridge_protocol::{Claim, RecordRun};
+use cowbridge_protocol::{ChargerId, Claim, RecordRun};
 use cowbridge_storage::{Disk, load_migrated, load_value, save_value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,8 +14,8 @@ use crate::{Identity, NodeError};
 const SECURE_VERSION: u16 = 1;
 const BLOCK_GUARD_VERSION: u16 = 2;
 const IDENTITY_FILE: &str = "identity";
-const OWN_GUARD_FILE: &str = "own-guard";
-const BLOCK_GUARD_FILE: &str = "block-guard";
+pub(super) const OWN_GUARD_FILE: &str = "own-guard";
+pub(super) const BLOCK_GUARD_FILE: &str = "block-guard";
 
 /// What this node has written to its own log.
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -56,6 +56,34 @@ pub(super) struct CitedRecord {
     pub run: RecordRun,
 }
 
+/// Returns the name of a guard file of the own log. Those of an abandoned log stay as they are, so an earlier release,
+/// which knows no others, finds the terminal entry at the head and cannot extend that log.
+fn format_file_name(file: &str, successor_log: Option<ChargerId>) -> String {
+    successor_log.map_or(file.into(), |log| format!("{file}-{log}"))
+}
+
+impl OwnGuard {
+    pub fn load(disk: &dyn Disk, successor_log: Option<ChargerId>) -> Result<Self, NodeError> {
+        let guard = load_value(disk, &format_file_name(OWN_GUARD_FILE, successor_log), SECURE_VERSION)?;
+        guard.ok_or(NodeError::NotProvisioned(OWN_GUARD_FILE))
+    }
+
+    pub fn save(&self, disk: &mut dyn Disk, successor_log: Option<ChargerId>) -> Result<(), NodeError> {
+        Ok(save_value(disk, &format_file_name(OWN_GUARD_FILE, successor_log), SECURE_VERSION, self)?)
+    }
+}
+
+impl BlockGuard {
+    pub fn load(disk: &dyn Disk, successor_log: Option<ChargerId>) -> Result<Self, NodeError> {
+        let guard = load_migrated::<Self, ByteBuf>(disk, &format_file_name(BLOCK_GUARD_FILE, successor_log))?;
+        guard.ok_or(NodeError::NotProvisioned(BLOCK_GUARD_FILE))
+    }
+
+    pub fn save(&self, disk: &mut dyn Disk, successor_log: Option<ChargerId>) -> Result<(), NodeError> {
+        Ok(save_value(disk, &format_file_name(BLOCK_GUARD_FILE, successor_log), BLOCK_GUARD_VERSION, self)?)
+    }
+}
+
 pub(super) trait GuardFile: Serialize + DeserializeOwned {
     const FILE: &'static str;
 
@@ -72,29 +100,13 @@ impl GuardFile for Identity {
     const FILE: &'static str = IDENTITY_FILE;
 }
 
-impl GuardFile for OwnGuard {
-    const FILE: &'static str = OWN_GUARD_FILE;
-}
-
-impl GuardFile for BlockGuard {
-    const FILE: &'static str = BLOCK_GUARD_FILE;
-
-    fn load(disk: &dyn Disk) -> Result<Self, NodeError> {
-        load_migrated::<Self, ByteBuf>(disk, Self::FILE)?.ok_or(NodeError::NotProvisioned(Self::FILE))
-    }
-
-    fn save(&self, disk: &mut dyn Disk) -> Result<(), NodeError> {
-        Ok(save_value(disk, Self::FILE, BLOCK_GUARD_VERSION, self)?)
-    }
-}
-
 /// Prepares an empty secure directory. The identity is written last, so an identity without a guard is always damage.
 pub fn provision_identity(secure_disk: &mut dyn Disk, identity: &Identity) -> Result<(), NodeError> {
     if load_value::<Identity>(secure_disk, IDENTITY_FILE, SECURE_VERSION)?.is_some() {
         return Err(NodeError::AlreadyProvisioned);
     }
-    OwnGuard::default().save(secure_disk)?;
-    BlockGuard::default().save(secure_disk)?;
+    OwnGuard::default().save(secure_disk, None)?;
+    BlockGuard::default().save(secure_disk, None)?;
     VoteGuard::default().save(secure_disk)?;
     identity.save(secure_disk)
 }
@@ -106,7 +118,6 @@ pub fn load_identity(secure_disk: &dyn Disk) -> Result<Identity, NodeError> {
 #[cfg(test)]
 mod tests {
     use cowbridge_fba::{Ballot, Side};
-    use cowbridge_protocol::ChargerId;
     use cowbridge_storage::MemoryDisk;
 
     use super::*;
@@ -141,8 +152,8 @@ mod tests {
             .unwrap();
         // A block of sales takes about 4 kB, and the blocks may exceed their limit by one. The data is 100 sessions.
         let byte_count = MAX_GUARDED_BLOCK_BYTES + 4_000 + MAX_GUARDED_RECORD_BYTES;
-        BlockGuard::from(ByteBuf::from(vec![0; byte_count])).save(&mut disk).unwrap();
-        OwnGuard { head, tail: vec![0; 4_000], is_halted: false, data: vec![0; 2_500] }.save(&mut disk).unwrap();
+        BlockGuard::from(ByteBuf::from(vec![0; byte_count])).save(&mut disk, None).unwrap();
+        OwnGuard { head, tail: vec![0; 4_000], is_halted: false, data: vec![0; 2_500] }.save(&mut disk, None).unwrap();
         assert!(disk.get_written_bytes() <= 128_000, "written_bytes={}", disk.get_written_bytes());
         assert!(VoteGuard::load(&disk).unwrap().ballots == ballots);
     }

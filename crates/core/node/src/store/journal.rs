@@ -146,7 +146,7 @@ impl Store {
         let is_salvaged = self.salvage_journal(&mut journal_bytes, replica, &mut convictions)?;
         let is_upgrade = snapshot_version.is_some_and(|version| version < select_store_version(replica));
         if is_upgrade {
-            replica.reapply_records();
+            replica.reapply_records(0);
         }
         let get_size =
             |file| replica.get_data_disk().get_size(file).map_err(|error| StorageError::from_io(file, error));

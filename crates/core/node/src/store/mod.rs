@@ -13,6 +13,7 @@ mod own_guard;
 mod revocation_guard;
 mod snapshot;
 mod store_version;
+mod successor_guard;
 mod vote_guard;
 mod vote_guard_file;
 
@@ -31,6 +32,8 @@ use self::journal::Journal;
 pub use self::journal::{JOURNAL_FILE, WRITE_ONLY_FILES};
 use self::revocation_guard::Revocations;
 pub use self::snapshot::SNAPSHOT_FILE;
+pub(crate) use self::successor_guard::LogChange;
+use self::successor_guard::SuccessorGuard;
 pub(crate) use self::vote_guard::StatementPermit;
 use self::vote_guard_file::VoteGuard;
 use crate::{NodeError, Replica, Unavailable};
@@ -62,6 +65,7 @@ impl Statistics {
 pub(crate) struct Store {
     network: Hash,
     pub secure_disk: Box<dyn Disk>,
+    successor_guard: SuccessorGuard,
     own_guard: OwnGuard,
     is_own_guard_dirty: bool,
     block_guard: BlockGuard,
@@ -85,11 +89,14 @@ pub(crate) struct Store {
 impl Store {
     /// Loads the guard. [`Self::load_data`] must follow.
     pub fn open(network: Hash, secure_disk: Box<dyn Disk>) -> Result<Self, NodeError> {
+        let successor_guard = SuccessorGuard::load(&*secure_disk)?;
+        let successor_log = successor_guard.find_successor_log();
         Ok(Self {
             network,
-            own_guard: OwnGuard::load(&*secure_disk)?,
+            successor_guard,
+            own_guard: OwnGuard::load(&*secure_disk, successor_log)?,
             is_own_guard_dirty: false,
-            block_guard: BlockGuard::load(&*secure_disk)?,
+            block_guard: BlockGuard::load(&*secure_disk, successor_log)?,
             is_block_guard_dirty: false,
             copied_own_length: 0,
             vote_guard: VoteGuard::load(&*secure_disk)?,
@@ -165,7 +172,13 @@ impl Store {
     pub fn expose_secure_disk(&self) -> (&dyn Disk, [&str; 5]) {
         (
             &*self.secure_disk,
-            [crate::Identity::FILE, BlockGuard::FILE, OwnGuard::FILE, VoteGuard::FILE, crate::replica::KeyGuard::FILE],
+            [
+                crate::Identity::FILE,
+                guard_files::BLOCK_GUARD_FILE,
+                guard_files::OWN_GUARD_FILE,
+                VoteGuard::FILE,
+                crate::replica::KeyGuard::FILE,
+            ],
         )
     }
 }

@@ -3,7 +3,6 @@
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Segment, SegmentReader, SegmentWriter};
 
 use super::Store;
-use super::guard_files::GuardFile;
 use crate::{NodeError, Replica};
 
 /// The guard keeps the entries that are not yet final, up to this size.
@@ -71,15 +70,21 @@ impl Store {
     }
 
     pub(super) fn write_own_guard(&mut self) -> Result<(), NodeError> {
+        let log = self.successor_guard.find_successor_log();
         if std::mem::take(&mut self.is_block_guard_dirty) {
-            self.block_guard.save(&mut *self.secure_disk)?;
+            self.block_guard.save(&mut *self.secure_disk, log)?;
         }
-        if std::mem::take(&mut self.is_own_guard_dirty) { self.own_guard.save(&mut *self.secure_disk) } else { Ok(()) }
+        if std::mem::take(&mut self.is_own_guard_dirty) {
+            self.own_guard.save(&mut *self.secure_disk, log)
+        } else {
+            Ok(())
+        }
     }
 
     /// Appends the guarded entries once phones have brought those before them, and restores their authorizations, which
     /// may exist nowhere else. Returns false if phones have brought another history.
     pub fn restore_tail(&mut self, id: ChargerId, replica: &mut Replica) -> bool {
+        self.restore_ended_logs(replica);
         while let Some(segment) = self.take_reached_segment(id, replica) {
             self.restore_own_segment(&segment, replica);
         }

@@ -141,7 +141,7 @@ impl SnapshotCodec {
         let (codec, directory) =
             (Self::new(select_store_version(replica), replica.get_store_cipher()), replica.get_directory());
         let label =
-            SnapshotLabel { version: codec.version, network: *directory.get_network(), owner: replica.get_own_log() };
+            SnapshotLabel { version: codec.version, network: *directory.get_network(), owner: replica.get_voter() };
         let header = codec.encode_value(&SnapshotHeader {
             public_records: directory.list_public_records().cloned().collect(),
             held_records: replica.get_held_records().iter().cloned().collect(),
@@ -201,7 +201,7 @@ pub(super) fn decode_snapshot_chains(
 ) -> Result<Vec<Vec<u8>>, NodeError> {
     let Some(codec) = codec else {
         let cipher = StoreCipher::new(identity);
-        *codec = Some(SnapshotCodec::decode_header(payload, &identity.network, identity.get_own_log(), &cipher)?.0);
+        *codec = Some(SnapshotCodec::decode_header(payload, &identity.network, identity.get_voter(), &cipher)?.0);
         return Ok(Vec::new());
     };
     Ok(codec.decode_group(payload)?.0.into_iter().map(|log| log.chain).collect())
@@ -217,7 +217,7 @@ impl Store {
     ) -> Result<Option<u16>, NodeError> {
         let Some(payload) = read_next_frame(replica.get_data_disk(), SNAPSHOT_FILE, offset)? else { return Ok(None) };
         let (codec, snapshot) =
-            SnapshotCodec::decode_header(&payload, &self.network, replica.get_own_log(), replica.get_store_cipher())?;
+            SnapshotCodec::decode_header(&payload, &self.network, replica.get_voter(), replica.get_store_cipher())?;
         snapshot.public_records.iter().for_each(|record| replica.apply_public_record(record));
         replica.restore_records(snapshot.record_index.into_owned(), snapshot.held_records);
         *convictions = snapshot.evidence.into_owned();

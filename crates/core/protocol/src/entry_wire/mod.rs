@@ -10,8 +10,8 @@ pub(crate) mod format_3;
 use self::fields::{Context, ENERGY_UNITS_WH, Energy, FieldReader, FieldWriter, Flag, Kind, Number};
 use crate::codec::require_range;
 use crate::{
-    ChargerId, ChargerReport, DecodeError, DriverId, Entry, Epoch, KeyId, LedgerFormat, MAX_AMOUNT_WH, OPENED_ACCOUNT,
-    Operation, RecordNumber, Resources, Signature, Signed, SoftwareVersion, TransferOrder,
+    ChargerId, ChargerReport, Claim, DecodeError, DriverId, Entry, Epoch, KeyId, LedgerFormat, MAX_AMOUNT_WH,
+    OPENED_ACCOUNT, Operation, RecordNumber, Resources, Signature, Signed, SoftwareVersion, TransferOrder,
 };
 
 struct EntryWriter<W> {
@@ -184,6 +184,12 @@ impl<W: FieldWriter> EntryWriter<W> {
                 self.write_kind(Kind::SelectKey);
                 self.write_bytes(&id.0);
             }
+            Operation::EndLog => self.write_kind(Kind::EndLog),
+            Operation::ContinueLog(ref head) => {
+                self.write_kind(Kind::ContinueLog);
+                self.fields.write_number(Number::Sequence, head.length);
+                self.write_bytes(&head.hash);
+            }
             Operation::Report(ref report) => self.write_report(report),
             Operation::ExpiringRequest(ref order) => self.write_order(Kind::ExpiringRequest, order),
             Operation::TransferRequest(ref order) => {
@@ -289,6 +295,11 @@ impl<'a, R: FieldReader<'a>> EntryReader<R> {
             Kind::Unknown(index) => return Err(DecodeError::Unsupported { field: "operation", value: index.into() }),
             Kind::SelectFormat => Operation::SelectFormat,
             Kind::SelectKey => Operation::SelectKey(KeyId(self.read_array()?)),
+            Kind::EndLog => Operation::EndLog,
+            Kind::ContinueLog => Operation::ContinueLog(Box::new(Claim {
+                length: self.fields.read_number(Number::Sequence)?,
+                hash: self.read_array()?,
+            })),
             Kind::RelativeDeposit => {
                 Operation::RelativeDeposit { account: self.read_account(kind)?, distance: self.read_distance()? }
             }

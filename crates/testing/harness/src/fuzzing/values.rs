@@ -59,6 +59,10 @@ pub fn generate_operation(input: &mut Unstructured) -> Result<Operation> {
             let advanced_wh = generate_number(input)?;
             Operation::AdvancedPayment { account, amount_wh: OPENING_WH.saturating_add(number), advanced_wh, record: 4 }
         }
+        9 if input.ratio(1, 4)? => Operation::EndLog,
+        9 if input.ratio(1, 4)? => {
+            Operation::ContinueLog(cowbridge_protocol::Claim { length: number, hash: [0; 32] }.into())
+        }
         9 => Operation::SelectFormat,
         10 => Operation::RelativeDeposit { account, distance: number as i32 },
         _ if input.arbitrary()? => Operation::ExpiringRequest(generate_order(input)?),
