@@ -1,5 +1,6 @@
 //! Tests of federated voting. `MODEL_CHECK_LARGE=1` selects larger logs and more seeds (`journal/model-checking.md`).
 
+mod abandonments;
 mod ballot;
 mod certificates;
 mod closures;

@@ -21,6 +21,11 @@ impl Head {
         self.0.ilog2()
     }
 
+    /// `entry` is 0 for `a`, and 1 for `b`.
+    pub fn append_entry(self, entry: u8) -> Self {
+        Self(2 * self.0 + entry)
+    }
+
     pub fn get_prefix(self, length: u32) -> Self {
         Self(self.0 >> self.get_length().saturating_sub(length))
     }

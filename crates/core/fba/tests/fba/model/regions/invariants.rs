@@ -15,6 +15,8 @@ pub const CONVERGENCE: &str = "quiescent followers have equal final logs";
 pub const PROGRESS: &str = "a log that has neither forked nor stopped becomes final as far as its citations do";
 pub const CERTIFIED_FINALITY: &str = "a certified head is final at an honest node";
 pub const MONOTONICITY: &str = "a certified prefix never shrinks";
+pub const ESCROW_LIMIT: &str = "a log and its successor sell at most the escrow, unless a final entry proves a fork";
+pub const SINGLE_REISSUE: &str = "the office reissues at most what the terminal head has left";
 pub const CONSENT: &str = "a pinned node certifies no entry under a later plan";
 pub const CERTIFICATION: &str = "a quiescent follower has certified what is final everywhere";
 
@@ -80,7 +82,7 @@ impl RegionModel {
     }
 }
 
-pub(super) fn list_invariants() -> [Property<RegionModel>; 9] {
+pub(super) fn list_invariants() -> [Property<RegionModel>; 11] {
     [
         Property::always(AGREEMENT, |_, state: &State| {
             (0..state.logs.len()).all(|log| {
@@ -101,6 +103,10 @@ pub(super) fn list_invariants() -> [Property<RegionModel>; 9] {
                 })
             })
         }),
+        Property::always(ESCROW_LIMIT, |model: &RegionModel, state: &State| {
+            !model.exceeds_credit(state) || model.has_final_fork_proof(state)
+        }),
+        Property::always(SINGLE_REISSUE, |model: &RegionModel, state: &State| model.has_reissued_once(state)),
         Property::always(CONVERGENCE, |model: &RegionModel, state: &State| {
             (0..state.logs.len()).all(|log| model.has_converged(state, log)) || !model.is_quiescent(state)
         }),

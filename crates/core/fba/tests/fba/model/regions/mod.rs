@@ -1,10 +1,11 @@
 //! A model of logs with their own validators: transfers between them, plans and their closures, stops, replacement
-//! grants, lost data directories, the start of a log, certificates and snapshots.
+//! grants, lost data directories, the start of a log, certificates, snapshots and abandonments.
 //!
 //! The rules are monotonic, so a step shows one node all that has ever been claimed for one head, and the Byzantine
 //! nodes back that head. Each rule is a separate step, which covers any delay and any partition. A step also chooses
 //! which records the node holds, as far as its guard allows, which covers their loss.
 
+mod abandonment;
 mod certificates;
 mod invariants;
 mod office;
@@ -17,10 +18,11 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
+pub use self::abandonment::{ABANDONED_LOG, AbandonmentSpec, SUCCESSOR_LOG};
 use self::invariants::list_invariants;
 pub use self::invariants::{
-    AGREEMENT, CERTIFICATION, CERTIFIED_FINALITY, CONSENT, CONVERGENCE, MONOTONICITY, PROGRESS, REPLACEMENT,
-    SINGLE_CREDIT,
+    AGREEMENT, CERTIFICATION, CERTIFIED_FINALITY, CONSENT, CONVERGENCE, ESCROW_LIMIT, MONOTONICITY, PROGRESS,
+    REPLACEMENT, SINGLE_CREDIT, SINGLE_REISSUE,
 };
 pub use self::state::State;
 use super::Head;
@@ -106,6 +108,18 @@ pub enum Defect {
     UnguardedCertificate,
     /// Starts from a snapshot that is longer than the guarded accept.
     NewerSnapshot,
+    /// The decision puts the abandoned log itself under the new validators.
+    ContinuationInPlace,
+    /// After the loss of its disk, the origin sells in the abandoned log again.
+    UnguardedMove,
+    /// Reissues what the final prefix of the abandoned log has left, as soon as the decision is signed.
+    ReissueAtDecision,
+    /// Reissues credit before the successor's first entry is final.
+    ReissueBeforeFinality,
+    /// Reissues credit after a cited head that is not a terminal entry.
+    ReissueWithoutTerminalEntry,
+    /// The reissues by two copies of the office add up.
+    AdditiveReissue,
     /// These rules need one claim fewer on that side.
     LoweredThreshold(&'static [Rule], Side),
 }
@@ -169,6 +183,8 @@ pub struct Cooperative {
     pub has_replacements: bool,
     /// The plans under which the office may start log 0. Without any, that log needs no start.
     pub start_plans: Vec<usize>,
+    /// Makes log 0 the successor of log 1.
+    pub abandonment: Option<AbandonmentSpec>,
     /// A head of log 0 that is final at all honest nodes but the last one from the start.
     pub initial_head: Option<Head>,
     pub defect: Option<Defect>,
@@ -292,6 +308,9 @@ impl RegionModel {
 
     /// Lists the first plans that `log` can have at a node. If `is_adversarial`, the node may lack any start.
     fn list_first_plans(&self, state: &State, log: usize, is_adversarial: bool) -> Vec<PlanId> {
+        if log == ABANDONED_LOG && self.has_defect(Defect::ContinuationInPlace) {
+            return state.start_plans.iter().copied().chain([0]).map(get_plan_id).collect();
+        }
         if log > 0 || self.cooperative.start_plans.is_empty() {
             return vec![PlanId::Founding];
         }
@@ -307,6 +326,7 @@ impl RegionModel {
             .chain(self.list_office_states(state, is_adversarial))
             .chain(self.list_start_states(state, is_adversarial))
             .chain(self.list_certified_states(state, is_adversarial))
+            .chain(self.list_abandonment_states(state, is_adversarial))
             .chain(fault_states)
     }
 }

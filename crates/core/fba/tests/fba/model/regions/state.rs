@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use cowbridge_fba::{CertifiedPrefix, PlanId, Side};
 
 use super::Cooperative;
+use super::abandonment::AbandonmentState;
 use crate::model::Head;
 use crate::model::head::HeadSet;
 
@@ -97,6 +98,7 @@ pub struct State {
     pub start_plans: BTreeSet<usize>,
     /// Indexed by log. Empty without a certifying node.
     pub certifications: Vec<Certification>,
+    pub abandonment: AbandonmentState,
 }
 
 impl State {
@@ -126,6 +128,7 @@ impl State {
             replacement: None,
             seal: None,
             start_plans: BTreeSet::new(),
+            abandonment: AbandonmentState::INITIAL,
         }
     }
 

@@ -39,16 +39,17 @@ impl RegionModel {
         }
     }
 
-    /// Returns whether every transfer that `head` of `log` cites is final or certified at `node`.
+    /// Returns whether every transfer that `head` of `log` cites is final or certified at `node`, and `head` exists.
     pub(super) fn has_citations(&self, state: &State, log: usize, node: usize, head: Head) -> bool {
-        self.cooperative.logs[log].citations.iter().all(|&(citing, source_log, cited)| {
-            let source = &state.logs[source_log][node];
-            !citing.is_prefix_of(head)
-                || cited.is_prefix_of(source.final_head)
-                || (self.cooperative.certifying_node == Some(node)
-                    && cited.is_prefix_of(state.certifications[source_log].head))
-                || (self.has_defect(Defect::UnfinalCitation) && cited.is_prefix_of(source.get_claim(Side::Echoed)))
-        })
+        self.is_signed_and_funded(state, log, head)
+            && self.cooperative.logs[log].citations.iter().all(|&(citing, source_log, cited)| {
+                let source = &state.logs[source_log][node];
+                !citing.is_prefix_of(head)
+                    || cited.is_prefix_of(source.final_head)
+                    || (self.cooperative.certifying_node == Some(node)
+                        && cited.is_prefix_of(state.certifications[source_log].head))
+                    || (self.has_defect(Defect::UnfinalCitation) && cited.is_prefix_of(source.get_claim(Side::Echoed)))
+            })
     }
 
     fn can_validate(&self, state: &State, Step { log, node, records_index, head, .. }: Step) -> bool {

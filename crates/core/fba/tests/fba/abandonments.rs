@@ -1,0 +1,88 @@
+//! Abandoned logs and their successors. The old validators are only delayed, so they can return at any time.
+
+use cowbridge_fba::NodeIndex;
+use itertools::iproduct;
+
+use crate::is_large_run;
+use crate::model::Head;
+use crate::model::regions::{
+    ABANDONED_LOG, AGREEMENT, AbandonmentSpec, CERTIFIED_FINALITY, Cooperative, Defect, ESCROW_LIMIT, LogSpec, Records,
+    SINGLE_REISSUE, SUCCESSOR_LOG,
+};
+use crate::regions::{BYZANTINE, create_plan};
+
+/// Node 0 is the old validator, and node 1 the new one. The closure arrives at each at any time.
+fn create_abandonment(credit: u32, is_origin_forking: bool) -> Cooperative {
+    let plans = vec![create_plan(1, [NodeIndex(0)]), create_plan(1, [NodeIndex(1)])];
+    let create_log = |heads| LogSpec { heads: Head::parse_list(heads), plans: plans.clone(), ..LogSpec::default() };
+    let (successor_heads, abandoned_heads) = match (credit, is_origin_forking) {
+        (1, false) => ("a aa", "a b ab"),
+        (1, true) => ("a b aa ba", "a b ab"),
+        (_, false) => ("a aa aaa", "a b aa ab aab"),
+        (_, true) => ("a b aa ba aaa baa", "a b aa ab aab"),
+    };
+    Cooperative {
+        honest_count: 2,
+        logs: vec![create_log(successor_heads), LogSpec { may_stop: true, ..create_log(abandoned_heads) }],
+        records: vec![Records::PLAN, Records::CLOSURE],
+        start_plans: vec![1],
+        abandonment: Some(AbandonmentSpec { credit, is_origin_forking }),
+        ..Cooperative::default()
+    }
+}
+
+#[test]
+fn honest_origin_sells_the_escrow_once_despite_lost_disks_and_two_offices() {
+    let cooperative = create_abandonment(1, false);
+    for defect in [Defect::ReissueAtDecision, Defect::ReissueWithoutTerminalEntry, Defect::UnguardedMove] {
+        assert!(cooperative.can_violate(defect, ESCROW_LIMIT), "{defect:?}");
+    }
+    assert!(cooperative.can_violate(Defect::AdditiveReissue, SINGLE_REISSUE));
+    create_abandonment(if is_large_run() { 2 } else { 1 }, false).check_exhaustively(|_, state| {
+        state.is_final_everywhere(SUCCESSOR_LOG, 2) && state.is_final_everywhere(ABANDONED_LOG, 1)
+    });
+}
+
+#[test]
+fn returning_quorum_and_forking_origin_cannot_split_either_log() {
+    let cooperative = create_abandonment(1, true);
+    assert!(cooperative.can_violate(Defect::ContinuationInPlace, AGREEMENT));
+    assert!(cooperative.can_violate(Defect::ReissueBeforeFinality, SINGLE_REISSUE));
+    // Together they can overdraw the escrow, but only with entries that convict the origin.
+    cooperative.check_exhaustively(|model, state| model.exceeds_credit(state));
+}
+
+#[test]
+fn two_offices_cannot_give_a_successor_two_validator_sets() {
+    let mut cooperative = Cooperative { start_plans: vec![0, 1], ..create_abandonment(1, true) };
+    cooperative.records.truncate(1);
+    assert!(cooperative.can_violate(Defect::RepeatedStart, AGREEMENT));
+    cooperative.check_exhaustively(|_, state| state.abandonment.reissued_credits == [Some(1); 2]);
+}
+
+/// The key of the only old validator is found once every node knows of the decision, which closes its plan.
+#[test]
+fn lost_validators_cannot_certify_an_abandoned_log() {
+    let (mut cooperative, lost_node) = (create_abandonment(1, false), NodeIndex(18));
+    cooperative.logs.iter_mut().for_each(|log| log.plans[0] = create_plan(1, [lost_node]));
+    let cooperative = Cooperative { compromised_nodes: vec![lost_node], certifying_node: Some(0), ..cooperative };
+    assert!(cooperative.can_violate(Defect::ClosedPlanCertificate, CERTIFIED_FINALITY));
+    cooperative.check_exhaustively(|_, state| state.certifications[SUCCESSOR_LOG].head.get_length() == 2);
+}
+
+/// The two sets share node 3, and a Byzantine node. Old validators that are gone never return.
+#[test]
+fn all_events_around_an_abandonment_keep_every_invariant() {
+    let seed_count = if is_large_run() { 10_000 } else { 60 };
+    for (is_origin_forking, old_nodes) in iproduct!([false, true], [[0, 1, 2, 3], [0, 3, 10, 11]]) {
+        let mut cooperative = create_abandonment(2, is_origin_forking);
+        for log in &mut cooperative.logs {
+            let sets = [old_nodes, [3, 4, 5, 6]].map(|nodes| nodes.map(NodeIndex).into_iter().chain([BYZANTINE]));
+            log.plans = sets.map(|nodes| create_plan(4, nodes)).into();
+        }
+        let cooperative =
+            Cooperative { honest_count: 7, byzantine_nodes: vec![BYZANTINE], unreliable_node: Some(3), ..cooperative };
+        let states = cooperative.run_randomly(seed_count).unwrap();
+        assert!(states.iter().any(|state| state.is_final_everywhere(SUCCESSOR_LOG, 2)), "old_nodes={old_nodes:?}");
+    }
+}

@@ -1,0 +1,183 @@
+//! The abandonment of log 1, which log 0 succeeds: the origin's steps, and the office's reissue of the credit.
+//!
+//! The start of log 0 is the treasurer's decision. In the abandoned log, `a` is a sale and `b` is the terminal entry. The
+//! successor's first entry cites a head of the abandoned log, and each later entry is a sale. A sale spends one unit.
+
+use itertools::iproduct;
+
+use super::{Defect, RegionModel, State};
+use crate::model::Head;
+use crate::model::head::HeadSet;
+
+pub const SUCCESSOR_LOG: usize = 0;
+pub const ABANDONED_LOG: usize = 1;
+
+const SALE: u8 = 0;
+const TERMINAL_ENTRY: u8 = 1;
+
+#[derive(Clone, Copy)]
+pub struct AbandonmentSpec {
+    /// The escrow in the abandoned log before its first entry.
+    pub credit: u32,
+    /// Such an origin has signed all heads of both logs. Its first entries `a` and `b` cite the heads `b` and `ab`.
+    pub is_origin_forking: bool,
+}
+
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub struct AbandonmentState {
+    /// Indexed by log: all that an honest origin has signed.
+    signed_heads: [HeadSet; 2],
+    /// Indexed by log: the head that an honest origin's guard holds.
+    guarded_heads: [Head; 2],
+    /// Whether the origin has lost its disk, and has yet to get its entries back.
+    lacks_entries: bool,
+    has_moved: bool,
+    /// What an honest origin's first entry cites.
+    pub cited_head: Head,
+    /// Indexed by copy of the office.
+    pub reissued_credits: [Option<u32>; 2],
+}
+
+impl AbandonmentState {
+    pub const INITIAL: Self = Self {
+        signed_heads: [HeadSet::ONLY_EMPTY; 2],
+        guarded_heads: [Head::EMPTY; 2],
+        lacks_entries: false,
+        has_moved: false,
+        cited_head: Head::EMPTY,
+        reissued_credits: [None; 2],
+    };
+
+    fn append_entry(mut self, log: usize, entry: u8) -> Self {
+        self.guarded_heads[log] = self.guarded_heads[log].append_entry(entry);
+        self.signed_heads[log].insert_prefixes(self.guarded_heads[log]);
+        self
+    }
+
+    /// Without its entries, the origin cannot sign a terminal entry.
+    fn move_to_successor(self) -> Self {
+        let ended = if self.lacks_entries { self } else { self.append_entry(ABANDONED_LOG, TERMINAL_ENTRY) };
+        let cited_head = if self.lacks_entries { Head::EMPTY } else { ended.guarded_heads[ABANDONED_LOG] };
+        Self { cited_head, has_moved: true, lacks_entries: false, ..ended }.append_entry(SUCCESSOR_LOG, 0)
+    }
+}
+
+fn is_terminal(head: Head) -> bool {
+    head != Head::EMPTY && head == head.get_prefix(head.get_length() - 1).append_entry(TERMINAL_ENTRY)
+}
+
+fn count_sales(log: usize, head: Head) -> u32 {
+    head.get_length().saturating_sub(u32::from(log == SUCCESSOR_LOG || is_terminal(head)))
+}
+
+impl RegionModel {
+    /// Returns whether the origin has signed `head`, and the credit for its sales has been issued.
+    pub(super) fn is_signed_and_funded(&self, state: &State, log: usize, head: Head) -> bool {
+        self.cooperative.abandonment.is_none_or(|spec| {
+            (spec.is_origin_forking || state.abandonment.signed_heads[log].iter().any(|signed| signed == head))
+                && (log == ABANDONED_LOG || count_sales(log, head) <= self.sum_reissued_credit(state))
+        })
+    }
+
+    /// A replacement grant states the total that it replaces, so a charger takes in only the largest.
+    fn sum_reissued_credit(&self, state: &State) -> u32 {
+        let credits = state.abandonment.reissued_credits.into_iter().flatten();
+        if self.has_defect(Defect::AdditiveReissue) { credits.sum() } else { credits.fold(0, u32::max) }
+    }
+
+    /// Returns the head of the abandoned log that `head` of the successor cites.
+    fn find_cited_head(&self, state: &State, head: Head) -> Option<Head> {
+        let spec = self.cooperative.abandonment.filter(|_| head != Head::EMPTY)?;
+        let forked_head = || Head::parse_list("b ab")[usize::from(head.get_prefix(1) != Head::EMPTY.append_entry(0))];
+        Some(if spec.is_origin_forking { forked_head() } else { state.abandonment.cited_head })
+    }
+
+    fn list_final_cited_heads(&self, state: &State) -> impl Iterator<Item = Head> {
+        state.logs[SUCCESSOR_LOG].iter().filter_map(|position| self.find_cited_head(state, position.final_head))
+    }
+
+    fn list_origin_states(&self, state: &State, credit: u32, is_adversarial: bool) -> Vec<AbandonmentState> {
+        let (origin, mut states) = (state.abandonment, Vec::new());
+        let (log, credit) =
+            if origin.has_moved { (SUCCESSOR_LOG, self.sum_reissued_credit(state)) } else { (ABANDONED_LOG, credit) };
+        if !origin.has_moved && !state.start_plans.is_empty() {
+            states.push(origin.move_to_successor());
+        }
+        if !origin.lacks_entries && count_sales(log, origin.guarded_heads[log]) < credit {
+            states.push(origin.append_entry(log, SALE));
+        }
+        if is_adversarial {
+            states.push(AbandonmentState { lacks_entries: !origin.lacks_entries, ..origin });
+        }
+        if origin.has_moved && self.has_defect(Defect::UnguardedMove) {
+            let mut guarded_heads = origin.guarded_heads;
+            guarded_heads[ABANDONED_LOG] = origin.cited_head.get_prefix(count_sales(ABANDONED_LOG, origin.cited_head));
+            let is_first_sale = guarded_heads[ABANDONED_LOG] == Head::EMPTY;
+            let sold = AbandonmentState { guarded_heads, ..origin };
+            states.extend(is_first_sale.then(|| AbandonmentState {
+                guarded_heads: origin.guarded_heads,
+                ..sold.append_entry(ABANDONED_LOG, SALE)
+            }));
+        }
+        states
+    }
+
+    /// Lists the heads of the abandoned log after which the office takes it to have ended.
+    fn list_terminal_heads(&self, state: &State) -> Vec<Head> {
+        let signed_heads = self.cooperative.logs[SUCCESSOR_LOG].heads.iter().copied();
+        let signed_heads = signed_heads.filter(|&head| self.is_signed_and_funded(state, SUCCESSOR_LOG, head));
+        match self.cooperative.defect {
+            _ if state.start_plans.is_empty() => Vec::new(),
+            Some(Defect::ReissueAtDecision) => state.logs[ABANDONED_LOG].iter().map(|it| it.final_head).collect(),
+            Some(Defect::ReissueBeforeFinality) => {
+                signed_heads.filter_map(|head| self.find_cited_head(state, head)).collect()
+            }
+            Some(Defect::ReissueWithoutTerminalEntry) => self.list_final_cited_heads(state).collect(),
+            _ => self.list_final_cited_heads(state).filter(|&head| is_terminal(head)).collect(),
+        }
+    }
+
+    /// Lists the states after a step of an honest origin, or after a copy of the office has reissued the credit.
+    pub(super) fn list_abandonment_states(&self, state: &State, is_adversarial: bool) -> Vec<State> {
+        let Some(AbandonmentSpec { credit, is_origin_forking }) = self.cooperative.abandonment else {
+            return Vec::new();
+        };
+        let mut states =
+            if is_origin_forking { Vec::new() } else { self.list_origin_states(state, credit, is_adversarial) };
+        let copies = (0..2).filter(|&copy| state.abandonment.reissued_credits[copy].is_none());
+        for (copy, head) in iproduct!(copies, self.list_terminal_heads(state)) {
+            let mut reissued = state.abandonment;
+            reissued.reissued_credits[copy] = Some(credit - count_sales(ABANDONED_LOG, head));
+            states.push(reissued);
+        }
+        states.into_iter().map(|abandonment| State { abandonment, ..state.clone() }).collect()
+    }
+
+    /// Returns whether the sales of both logs together exceed the escrow: all that an honest origin has signed, or the
+    /// final ones of a forking origin.
+    pub fn exceeds_credit(&self, state: &State) -> bool {
+        self.cooperative.abandonment.is_some_and(|spec| {
+            let count_log_sales = |log: usize| {
+                let final_heads = state.logs[log].iter().map(|position| position.final_head);
+                let heads = final_heads.chain(state.abandonment.signed_heads[log].iter());
+                heads.map(|head| count_sales(log, head)).fold(0, u32::max)
+            };
+            count_log_sales(ABANDONED_LOG) + count_log_sales(SUCCESSOR_LOG) > spec.credit
+        })
+    }
+
+    /// Returns whether a final entry of the abandoned log conflicts with the cited head of a forking origin. The two
+    /// convict it.
+    pub(super) fn has_final_fork_proof(&self, state: &State) -> bool {
+        self.cooperative.abandonment.is_some_and(|spec| spec.is_origin_forking)
+            && iproduct!(self.list_final_cited_heads(state), &state.logs[ABANDONED_LOG])
+                .any(|(cited, position)| cited.conflicts_with(position.final_head))
+    }
+
+    pub(super) fn has_reissued_once(&self, state: &State) -> bool {
+        self.cooperative.abandonment.is_none_or(|spec| {
+            self.list_final_cited_heads(state)
+                .all(|head| self.sum_reissued_credit(state) + count_sales(ABANDONED_LOG, head) <= spec.credit)
+        })
+    }
+}
