@@ -9,7 +9,7 @@ use cowbridge_treasury::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Context};
+use crate::{Bookkeeper, Command, Context};
 
 const MAX_TEXT_BYTES: usize = 1_000;
 
@@ -208,10 +208,11 @@ impl Command for ClosePeriod {
         let period = self.expected_period.unwrap_or(open_period);
         ensure!(period == open_period, "period={period} is already closed");
         context.books.refresh(context.time)?;
-        Ok(Periods::new(&context.books.treasury).close_period(
-            self.allows_stale_ledger,
-            &context.books.progress,
-            context.time,
-        )?)
+        // A dry run predicts the figures of the close, so it keeps contacts waiting, and must be short.
+        if !context.is_dry_run {
+            context.run_on_treasury(|treasury, progress| Periods::new(treasury).require_intact_rows(progress))?;
+        }
+        let Bookkeeper { treasury, progress, .. } = &*context.books;
+        Ok(Periods::new(treasury).close_period(self.allows_stale_ledger, progress, context.time)?)
     }
 }

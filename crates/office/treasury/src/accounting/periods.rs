@@ -2,8 +2,8 @@
 
 use crate::accounting::withholdings::Withholdings;
 use crate::{
-    Account, Caveat, HostStatements, Journal, NetworkReports, Payouts, ProgressTracker, Reconciler, Reconciliation,
-    Result, Status, Treasury, TreasuryError,
+    Account, Auditor, Caveat, HostStatements, Journal, NetworkReports, Payouts, ProgressTracker, Reconciler,
+    Reconciliation, Result, Status, Treasury, TreasuryError,
 };
 
 #[derive(Clone, Copy)]
@@ -63,8 +63,17 @@ impl<'a> Periods<'a> {
         )
     }
 
+    /// Fails if a row of the open period disagrees with the totals. It reads every session of that period.
+    pub fn require_intact_rows(self, progress: &ProgressTracker) -> Result<()> {
+        progress.set_progress("checking sessions", 0, 1);
+        match Auditor::new(self.treasury).check_rows()?.is_empty() {
+            true => Ok(()),
+            false => Err(TreasuryError::Unbalanced(self.resolve_period(None)?)),
+        }
+    }
+
     /// Fixes the open period for good: its journal, statements, payouts and charge detail records.
-    /// The index must be current.
+    /// The index must be current. It checks only totals, so call [`Self::require_intact_rows`] first.
     pub fn close_period(
         self,
         allows_stale_ledger: bool,
@@ -72,7 +81,7 @@ impl<'a> Periods<'a> {
         time: i64,
     ) -> Result<Reconciliation> {
         let Reconciliation { period, discrepancies, mut caveats, .. } =
-            Reconciler::new(self.treasury).reconcile(None, time)?;
+            Reconciler::new(self.treasury).summarize_books(None, time)?;
         if !discrepancies.is_empty() {
             return Err(TreasuryError::Unbalanced(period));
         }

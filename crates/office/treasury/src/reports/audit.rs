@@ -1,6 +1,6 @@
 //! Finds damage to the tables from which payouts and statements are computed, even if it leaves all totals equal.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cowbridge_protocol::{ChargerId, DriverId};
 
@@ -8,14 +8,18 @@ use crate::accounting::position::compute_position;
 use crate::accounting::position_inputs::InputReader;
 use crate::accounting::positions::compute_unsettled_minor;
 use crate::accounting::sales::{CHECKSUM_MODULUS, SalesTotal, Session};
-use crate::{Discrepancy, Members, Positions, Result, Treasury};
+use crate::{Discrepancy, Members, Periods, Positions, Result, Treasury};
 
-/// What the open period books of each session: its payment, or only its close.
+/// The sessions of one charger that the open period books, from a sequence number on. The primary key orders them, which
+/// spares a search per row from the index of periods. The `+` keeps SQLite from that index.
 const OPEN_SESSIONS_SQL: &str = "
     SELECT charger, sequence, driver, start_time, tariff, 1, paid_wh - coalesce(returned_wh, 0), cost_minor - returned_minor,
-           vat_minor - returned_vat_minor FROM sessions WHERE period IN open_period
-    UNION ALL SELECT charger, sequence, driver, start_time, tariff, 0, -returned_wh, -returned_minor, -returned_vat_minor
-    FROM sessions WHERE close_period IN open_period AND close_period > period";
+           vat_minor - returned_vat_minor FROM sessions WHERE charger = ? AND sequence >= ? AND +period = ?";
+
+/// The sessions of which the open period books only the close.
+const LATE_CLOSES_SQL: &str = "
+    SELECT charger, sequence, driver, start_time, tariff, 0, -returned_wh, -returned_minor, -returned_vat_minor
+    FROM sessions WHERE close_period = ? AND close_period > period";
 
 /// The accounts whose change in the open period is not the sum of their journal entries.
 const DIFFERENT_ACCOUNTS_SQL: &str = "
@@ -27,7 +31,6 @@ const DIFFERENT_ACCOUNTS_SQL: &str = "
     GROUP BY account HAVING sum(amount_minor) != 0";
 
 /// The sums of the open period's rows of `sessions`.
-#[derive(Default)]
 struct SessionSums {
     drivers: BTreeMap<DriverId, SalesTotal>,
     /// The number of sessions and their energy, per charger and tariff.
@@ -81,18 +84,30 @@ impl<'a> Auditor<'a> {
     }
 
     fn sum_sessions(self) -> Result<SessionSums> {
-        let mut sums = SessionSums::default();
-        self.treasury.visit_rows(OPEN_SESSIONS_SQL, [], |row: (_, _, _, _, _, i64, i64, i64, i64)| {
+        let period = Periods::new(self.treasury).resolve_period(None)?;
+        let mut first_sequences = HashMap::<ChargerId, u32>::new();
+        // SQLite would sort all rows for a `GROUP BY`.
+        let sql = "SELECT charger, sequence FROM sessions WHERE period = ?";
+        self.treasury.visit_rows(sql, [period], |(charger, sequence): (ChargerId, u32)| {
+            first_sequences.entry(charger).and_modify(|first| *first = sequence.min(*first)).or_insert(sequence);
+            Ok(())
+        })?;
+        let (mut drivers, mut chargers) = (HashMap::<_, SalesTotal>::new(), BTreeMap::<_, (i64, i64)>::new());
+        let mut add_row = |row: (_, _, _, _, _, i64, i64, i64, i64)| {
             let (charger, sequence, driver, start_time, tariff, session_count, energy_wh, cost_minor, vat_minor) = row;
             let (paid_wh, returned_wh, duration_minutes) = Default::default();
             let session =
                 Session { charger, sequence, driver, start_time, paid_wh, tariff, returned_wh, duration_minutes };
-            sums.drivers.entry(driver).or_default().add_session(&session, [energy_wh, cost_minor, vat_minor]);
-            let total = sums.chargers.entry((charger, tariff)).or_default();
+            drivers.entry(driver).or_default().add_session(&session, [energy_wh, cost_minor, vat_minor]);
+            let total = chargers.entry((charger, tariff)).or_default();
             *total = (total.0 + session_count, total.1 + energy_wh);
             Ok(())
-        })?;
-        Ok(sums)
+        };
+        for (charger, sequence) in BTreeMap::from_iter(first_sequences) {
+            self.treasury.visit_rows(OPEN_SESSIONS_SQL, (charger, sequence, period), &mut add_row)?;
+        }
+        self.treasury.visit_rows(LATE_CLOSES_SQL, [period], add_row)?;
+        Ok(SessionSums { drivers: drivers.into_iter().collect(), chargers })
     }
 
     fn load_charger_totals(self) -> Result<BTreeMap<(ChargerId, u32), (i64, i64)>> {
