@@ -25,6 +25,8 @@ const MESSAGES = {
   OpenElsewhere: "Cowbridge is open in another window.",
   PastStop: "This date has passed. Choose another one.",
   TooManyStops: "You cannot plan more stops. Cancel one first.",
+  ReserveUnavailable:
+    "The office has sent nothing. Your credit may still be on its way to it, or this charger takes no more credit.",
   UnusableCharger: "This charger is out of use. Choose another one.",
   CameraUnavailable: "The camera is not available. Allow it in your browser's settings, or continue without it.",
   StopRefused:

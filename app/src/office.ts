@@ -22,6 +22,8 @@ const SYNC_INTERVAL_MS = 60_000;
 /** Without a stop in between, the app takes the office's updates at most this often. */
 const RELAY_INTERVAL_S = 6 * 3_600;
 
+const MAX_RESERVE_REQUEST_COUNT = 3;
+
 /** Credit that has arrived since the driver last dismissed the notice. */
 export const arrivedWh = signal(0);
 
@@ -40,7 +42,7 @@ async function requestAccount(collectedWh: number): Promise<number> {
     await worker.applyAnswer(reply.answer);
     await worker.updateProfile(buildProfile(reply));
     await refreshState();
-    revision = reply.revision;
+    [revision, answeredPlan] = [reply.revision, undefined];
   } else {
     await updateProfile({ officeTime: Date.now() / 1000 });
   }
@@ -53,6 +55,7 @@ async function collectCredit(): Promise<void> {
   if (!wallet.value?.isEnrolled) return;
   try {
     const uncollectedWh = await requestAccount(0);
+    await worker.recordOnlineContact();
     if (uncollectedWh > 0 && profile.value.usualChargers) {
       const remainingWh = await requestAccount(uncollectedWh);
       arrivedWh.value += Math.max(0, uncollectedWh - remainingWh);
@@ -65,6 +68,31 @@ async function collectCredit(): Promise<void> {
     }
     throw error;
   }
+}
+
+/** The last plan that the office has answered with no grant. The next change of the account makes it worth repeating. */
+let answeredPlan: string | undefined;
+
+/** Funds the planned stops and refills the usual chargers from the credit at the office. */
+async function drawReserve(): Promise<void> {
+  // An answer changes the plan, if only because the wallet lacked a grant.
+  for (let count = 0; count < MAX_RESERVE_REQUEST_COUNT; count++) {
+    const plan = await worker.describeReservePlan();
+    if (plan === undefined || plan === answeredPlan) return;
+    const response = await fetchApi("reserve", await worker.signReserveRequest(await fetchBytes("challenge")));
+    if (response.status === 204) return void (answeredPlan = plan);
+    await worker.applyAnswerFile(new Uint8Array(await response.arrayBuffer()));
+    await refreshState();
+  }
+}
+
+export function sendReserve(): Promise<void> {
+  answeredPlan = undefined;
+  return lockAccount(drawReserve);
+}
+
+export function sendReserveInBackground(): void {
+  runInBackground(() => lockAccount(drawReserve));
 }
 
 /** Whether the office would divide a payment without knowing what the planned stops need. */
@@ -109,6 +137,8 @@ let runningSync: Promise<void> | undefined;
 /** Concurrent calls share one run. */
 function runSync(): Promise<void> {
   runningSync ??= lockAccount(collectCredit)
+    // The next poll repeats a request that fails, as during a hold of the office.
+    .then(() => lockAccount(drawReserve).catch(() => undefined))
     // Other phones bring the same updates, so a failure here is not the driver's concern.
     .then(() => void relayUpdates().catch(() => undefined))
     .then(sendTripNeedsInBackground)

@@ -108,6 +108,13 @@ export class Driver {
     await this.expectText("Cancel this stop");
   }
 
+  /** `minimumWh` is the value of an option: empty for the automatic choice. */
+  async chooseReserve(minimumWh: string) {
+    await this.openRoute("/account");
+    await this.page.getByLabel("Keep for planned stops").selectOption(minimumWh);
+    await this.expectText("Saved. A change can take some days.");
+  }
+
   async saveBackup() {
     await this.openRoute("/account");
     await this.expectText("Carrying updates");

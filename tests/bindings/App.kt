@@ -48,6 +48,8 @@ fun runCommand(directory: String, command: String, arguments: List<String>) {
         when (command) {
             "plan" -> wallet.planStop(arguments[0], arguments[1].toUInt(), now)
             "request" -> File(arguments[1]).writeBytes(wallet.requestTopUp(arguments[0].toUInt(), now))
+            "keep" -> wallet.setReserveMinimum(arguments[0].toUInt())
+            "draw" -> File(arguments[0]).writeBytes(wallet.requestReserve(now) ?: ByteArray(0))
             "apply" -> {
                 wallet.applyAnswer(File(arguments[0]).readBytes(), now)
                 wallet.getBalance(now).available.forEach { println("${it.charger} ${it.amountWh}") }

@@ -44,6 +44,10 @@ def run_command(directory: str, command: str, arguments: list[str]) -> None:
             wallet.plan_stop(arguments[0], int(arguments[1]), now)
         case "request":
             Path(arguments[1]).write_bytes(wallet.request_top_up(int(arguments[0]), now))
+        case "keep":
+            wallet.set_reserve_minimum(int(arguments[0]))
+        case "draw":
+            Path(arguments[0]).write_bytes(wallet.request_reserve(now) or b"")
         case "apply":
             wallet.apply_answer(Path(arguments[0]).read_bytes(), now)
             for credit in wallet.get_balance(now).available:

@@ -117,6 +117,18 @@ def test_refusal_names_its_cause_and_the_nearest_credit(cooperative: Cooperative
     assert cooperative.run_app("plug-in", cooperative.ports["pass"], 5_000, "receipt") == ["NO_ESCROW mill"]
 
 
+def test_sends_credit_from_the_reserve_to_a_stop(cooperative: Cooperative) -> None:
+    assert cooperative.run_app("keep", 20_000) == cooperative.run_app("request", 20_000, "request") == []
+    cooperative.run_office("enroll-driver", "request")
+    cooperative.run_office("top-up", "request", "--kwh", 20, "--reference", "invoice-1", "--output", "answer")
+    assert cooperative.run_app("apply", "answer") == []
+    assert cooperative.run_app("plan", "pass", 15_000) == cooperative.run_app("draw", "draw") == []
+    cooperative.run_office("grant-reserve", "draw", "--output", "answer")
+    assert cooperative.run_app("apply", "answer") == ["pass 15000"]
+    expected_receipt = "pass paid_wh=15000 advanced_wh=0"
+    assert cooperative.run_app("plug-in", cooperative.ports["pass"], 20_000, "receipt") == [expected_receipt]
+
+
 def test_bad_input_gives_a_typed_error_and_keeps_the_wallet(cooperative: Cooperative) -> None:
     top_up_at_mill(cooperative)
     assert cooperative.run_app("create", "office/roster", "north") == ["WalletExists"]

@@ -6,6 +6,7 @@ import { BackupButton } from "../components/backup";
 import { Label, LinkRow, Notice, Screen } from "../components/layout";
 import { OfficeContact } from "../components/notices";
 import { OtherPhonesNotice, RevokeButton } from "../components/recovery";
+import { ReserveSetting } from "../components/reserve";
 import { formatTime, joinDetails } from "../format";
 import { requestPersistence } from "../membership";
 import { getCharger, profile, updateProfile, wallet } from "../state";
@@ -38,6 +39,7 @@ export function AccountScreen(): VNode {
           detail={wallet.value!.usualChargers.map((id) => getCharger(id).name).join(", ")}
         />
       </ul>
+      <ReserveSetting />
       <section class="card padded">
         <h2>Backup</h2>
         <p>

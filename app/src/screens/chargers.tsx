@@ -8,6 +8,7 @@ import { ChargerSearch, CreditList, CreditRow, formatArrival, TransitList } from
 import { EmptyState, Notice, Screen } from "../components/layout";
 import { OfficeContact } from "../components/notices";
 import { RelayButton } from "../components/relay";
+import { ReserveRow } from "../components/reserve";
 import { formatEnergy, formatValue, joinDetails } from "../format";
 import { buildHref, route } from "../router";
 import { chargers, findCharger, strandedCredit, sumCredit, wallet } from "../state";
@@ -48,6 +49,7 @@ function CreditOverview(): VNode {
         </>
       )}
       <TransitList transits={inTransit} />
+      <ReserveRow />
       {replaceable.length > 0 && (
         <>
           <h2>Being replaced by the office</h2>
@@ -70,11 +72,11 @@ function CreditOverview(): VNode {
 }
 
 export function ChargersScreen(): VNode {
-  const { available, inTransit, stranded } = wallet.value!;
+  const { available, inTransit, reserveWh, stranded } = wallet.value!;
   const renderRow = ({ id }: Charger): VNode => (
     <CreditRow key={id} credit={{ charger: id, amountWh: sumCredit(available, id) }} />
   );
-  const hasCredit = available.length + inTransit.length + stranded.length > 0;
+  const hasCredit = available.length + inTransit.length + stranded.length + reserveWh > 0;
   return (
     <Screen title="Chargers">
       <div class="segments">

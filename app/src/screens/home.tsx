@@ -4,6 +4,7 @@ import { CreditList, TransitList } from "../components/chargers";
 import { EmptyState, Screen } from "../components/layout";
 import { MaintenanceNotices, UrgentNotices } from "../components/notices";
 import { RelayButton } from "../components/relay";
+import { ReserveRow } from "../components/reserve";
 import { RelocationNotices } from "../components/transfers";
 import { formatBalanceValue, formatEnergy, formatTime, joinDetails } from "../format";
 import { runningReceipts } from "../sessions";
@@ -13,7 +14,7 @@ import { SessionRow } from "./session";
 const SHOWN_CHARGER_COUNT = 3;
 
 export function HomeScreen(): VNode {
-  const { totalWh, available, inTransit, debts, reportTime } = wallet.value!;
+  const { totalWh, available, inTransit, reserveWh, debts, reportTime } = wallet.value!;
   const { replaceable, inDoubt } = strandedCredit.value;
   const updateTime = Math.max(reportTime ?? 0, profile.value.officeTime ?? 0);
   return (
@@ -24,6 +25,7 @@ export function HomeScreen(): VNode {
         <p>
           {joinDetails(
             inTransit.length > 0 && `${formatEnergy(sumCredit(inTransit))} on its way`,
+            reserveWh > 0 && `${formatEnergy(reserveWh)} at the office`,
             replaceable.length > 0 && `${formatEnergy(sumCredit(replaceable))} being replaced`,
             inDoubt.length > 0 && `${formatEnergy(sumCredit(inDoubt))} in doubt (see Chargers)`,
             debts.length > 0 && `an advance of ${formatEnergy(sumCredit(debts))} is deducted`,
@@ -56,10 +58,13 @@ export function HomeScreen(): VNode {
         <EmptyState Icon={Wallet} title="No credit ready to use">
           {inTransit.length > 0
             ? "Your credit is on its way. New credit can be used at once."
-            : "Add credit by bank transfer. It appears here by itself."}
+            : reserveWh > 0
+              ? "Your credit is at the office. Plan a stop, or open the app with internet at a charger."
+              : "Add credit by bank transfer. It appears here by itself."}
         </EmptyState>
       )}
       <TransitList transits={inTransit} />
+      <ReserveRow />
       <MaintenanceNotices />
       <h2>Passing a charger?</h2>
       <p class="hint">Join its Wi-Fi and exchange updates. It is free, and gets payments confirmed sooner.</p>

@@ -9,6 +9,7 @@ import { useAction } from "../components/action";
 import { AmountField } from "../components/amount";
 import { Label, Notice, Screen, Spinner } from "../components/layout";
 import { UnconfirmedPayments } from "../components/notices";
+import { SendReserveButton } from "../components/reserve";
 import { hasUnsentCredit } from "../components/transfers";
 import { AppError } from "../errors";
 import { formatDay, formatEnergy, joinDetails } from "../format";
@@ -95,6 +96,7 @@ function PaymentForm(props: { charger: Charger; hasReport: boolean; onPay: () =>
             That is more than you have at this charger. You get what is here, and more only if it can give an advance.
           </Notice>
         )}
+        {!pay.isRunning && <SendReserveButton charger={charger.id} amountWh={amountWh ?? 0} />}
         {hasUnsentCredit() && !pay.isRunning && (
           <Notice kind="info">
             You pay first. The app then sends credit on to your planned stops and usual chargers.

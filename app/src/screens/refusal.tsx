@@ -6,8 +6,10 @@ import { Notice, Screen } from "../components/layout";
 import { OfficeContact } from "../components/notices";
 import { RelayStatus } from "../components/relay";
 import { SentCreditNotice } from "../components/transfers";
+import { formatEnergy } from "../format";
 import { buildHref } from "../router";
 import { runningReceipts } from "../sessions";
+import { wallet } from "../state";
 import type { Charger, Outcome } from "../types";
 import { SessionRow } from "./session";
 
@@ -116,6 +118,11 @@ export function RefusalScreen(props: {
         </>
       )}
       {canOthersServe && nearest.length === 0 && <p>You have no credit ready at another charger.</p>}
+      {cause === "credit" && wallet.value!.reserveWh > 0 && (
+        <p>
+          You have {formatEnergy(wallet.value!.reserveWh)} at the office. With internet, try again and send it here.
+        </p>
+      )}
       {(cause === "credit" || cause === "balance") && (
         <a
           class="button primary"

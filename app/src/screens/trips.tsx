@@ -10,7 +10,7 @@ import { ChargerSearch } from "../components/chargers";
 import { EmptyState, LinkRow, Notice, Screen } from "../components/layout";
 import { UnansweredOrdersNotice } from "../components/notices";
 import { formatDay, formatEnergy, formatTime, joinDetails } from "../format";
-import { hasUnsentTripNeeds, sendTripNeedsInBackground } from "../office";
+import { hasUnsentTripNeeds, sendReserveInBackground, sendTripNeedsInBackground } from "../office";
 import { buildHref, replaceRoute, route } from "../router";
 import { findCharger, getCharger, refreshSnapshot, sumCredit, wallet, worker } from "../state";
 import { parseAmountWh } from "../typed-numbers";
@@ -79,6 +79,12 @@ function OutlookNotice({ plan }: { plan: TripPlan }): VNode {
           <TopUpAdvice />
         </Notice>
       );
+    case "at_office":
+      return (
+        <Notice kind="info" title={`${formatEnergy(plan.reserveWh)} is waiting at the office`}>
+          Open the app with internet before you go. It then sends that credit there, and you can use it at once.
+        </Notice>
+      );
     case "blocked":
       return (
         <Notice kind="warning" title="No credit can be sent there">
@@ -125,6 +131,7 @@ function PlanCard({ plan, onCancel }: { plan: TripPlan; onCancel: () => void }):
     plan.inTransitWh > 0 &&
       `${formatEnergy(plan.inTransitWh)} ${wallet.value!.hasUnansweredOrders ? "ordered" : "on its way"}`,
     plan.unsentWh > 0 && `${formatEnergy(plan.unsentWh)} to send`,
+    plan.reserveWh > 0 && `${formatEnergy(plan.reserveWh)} comes from the office when you have internet`,
   );
   return (
     <section class="card padded">
@@ -146,6 +153,7 @@ export function TripsScreen(): VNode {
     const timer = setInterval(() => void refreshSnapshot(), REFRESH_INTERVAL_MS);
     return () => clearInterval(timer);
   }, []);
+  useEffect(sendReserveInBackground, [JSON.stringify(plans)]);
   useEffect(sendTripNeedsInBackground, [JSON.stringify(wallet.value!.tripNeeds)]);
   return (
     <Screen title="Trips">
@@ -153,7 +161,9 @@ export function TripsScreen(): VNode {
       {cancelledPlan.value && <CancellationNotice plan={cancelledPlan.value} />}
       {plans.length === 0 && (
         <EmptyState Icon={Route} title="Going somewhere new?">
-          Tell the app about a week ahead, and it sends some of your credit to that charger.
+          {wallet.value!.reserveWh > 0
+            ? "Plan a stop while you have internet, and your credit at the office is ready there at once."
+            : "Tell the app about a week ahead, and it sends some of your credit to that charger."}
         </EmptyState>
       )}
       {plans.map((plan) => (

@@ -18,9 +18,9 @@ export type Relocation = { source: ChargerId,
  */
 unconfirmedWh: number, charger: ChargerId, amountWh: number, arrivalTime: number, };
 
-export type Outlook = { "outlook": "funded" } | { "outlook": "expected", arrival_time: number, } | { "outlook": "late", arrival_time: number, } | { "outlook": "unfunded", shortfall_wh: number, } | { "outlook": "blocked" } | { "outlook": "contested" };
+export type Outlook = { "outlook": "funded" } | { "outlook": "expected", arrival_time: number, } | { "outlook": "late", arrival_time: number, } | { "outlook": "unfunded", shortfall_wh: number, } | { "outlook": "blocked" } | { "outlook": "contested" } | { "outlook": "at_office" };
 
-export type TripPlan = { charger: ChargerId, amountWh: number, stopTime: number | null, outlook: Outlook, readyWh: number, inTransitWh: number, unsentWh: number, unconfirmedWh: number, sendDeadline: number | null, requiredSource: ChargerId | null, };
+export type TripPlan = { charger: ChargerId, amountWh: number, stopTime: number | null, outlook: Outlook, readyWh: number, inTransitWh: number, reserveWh: number, unsentWh: number, unconfirmedWh: number, sendDeadline: number | null, requiredSource: ChargerId | null, };
 
 export type ReceiptStatus = "pending" | "final" | "disputed" | "late";
 
@@ -58,7 +58,15 @@ export type WalletSummary = { isEnrolled: boolean,
 /**
  * All credit, less debts.
  */
-totalWh: number, available: Array<Credit>, inTransit: Array<Transit>, stranded: Array<Credit>, debts: Array<Credit>, plans: Array<TripPlan>,
+totalWh: number, available: Array<Credit>, inTransit: Array<Transit>,
+/**
+ * At the office.
+ */
+reserveWh: number,
+/**
+ * `null` if the wallet chooses it.
+ */
+reserveMinimumWh: number | null, stranded: Array<Credit>, debts: Array<Credit>, plans: Array<TripPlan>,
 /**
  * Charger, Wh and expiry time of the credit that `plans` can get only from a top-up.
  */

@@ -131,6 +131,17 @@ const api = {
 
   applyAnswer: (answer: string): Promise<void> => callWallet((wallet) => wallet.applyAnswer(answer)),
 
+  applyAnswerFile: (answer: Bytes): Promise<void> => callWallet((wallet) => wallet.applyAnswerFile(answer)),
+
+  recordOnlineContact: (): Promise<void> => callWallet((wallet) => wallet.recordOnlineContact(getTime())),
+
+  setReserveMinimum: (minimumWh?: number): Promise<void> => callWallet((wallet) => wallet.setReserveMinimum(minimumWh)),
+
+  describeReservePlan: (): Promise<string | undefined> => callWallet((wallet) => wallet.describeReservePlan(getTime())),
+
+  signReserveRequest: (challenge: Bytes): Promise<Bytes> =>
+    callWallet((wallet) => wallet.signReserveRequest(challenge, getTime()) as Bytes),
+
   planStop: (charger: number, amountWh: number, stopTime: number): Promise<void> =>
     callWallet((wallet) => wallet.planStop(charger, amountWh, stopTime, getTime())),
 

@@ -1,4 +1,4 @@
-//! `phone session` and `phone plan`.
+//! `phone session`, `phone plan` and `phone reserve`.
 
 use serde_json::json;
 
@@ -50,4 +50,28 @@ fn one_of_two_stops_can_be_cancelled_and_spare_credit_follows_the_usual_chargers
     assert_eq!((plans.as_array().unwrap().len(), &plans[0]["unsent_wh"]), (1, &json!(20_000)));
     cooperative.run_command("phone usual-chargers a");
     assert!(cooperative.run_command("phone usual-chargers c").contains("30 kWh moves from a to c by"));
+}
+
+#[test]
+fn reserve_funds_a_stop_at_once_and_only_once() {
+    let mut cooperative = Cooperative::create();
+    cooperative.start_charger("b");
+    cooperative.top_up("a", 50);
+    cooperative.run_command("phone reserve keep --kwh 40");
+    assert!(cooperative.run_command("phone top-up request --kwh 40 --output request").contains("40 kWh at the office"));
+    cooperative.run_command("office top-up request --kwh 40 --reference reserve --output answer");
+    assert!(cooperative.run_command("phone top-up apply answer").contains("Reserve: 40 kWh"));
+    let tomorrow = jiff::Zoned::now().date().tomorrow().unwrap();
+    assert!(
+        cooperative.run_command(&format!("phone plan b --kwh 30 --date {tomorrow}")).contains("office sends 30 kWh")
+    );
+    assert!(cooperative.run_command("phone reserve request --output draw").contains("30 kWh is needed at b"));
+    for expected in ["Granted 30 kWh", "Granted nothing"] {
+        assert!(cooperative.run_command("office grant-reserve draw --output answer").contains(expected));
+        cooperative.run_command("phone reserve apply answer");
+    }
+    cooperative.assert_failure("office grant-reserve request --output answer", "reserve-request");
+    cooperative.pay("b", 30);
+    let balance = cooperative.run_json("phone balance");
+    assert_eq!((&balance["reserve_wh"], &balance["total_wh"]), (&json!(10_000), &json!(60_000)));
 }

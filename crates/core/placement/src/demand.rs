@@ -68,6 +68,14 @@ impl DemandCurve<'_> {
         self.survival[index] * (1.0 - fraction) + self.survival[index + 1] * fraction
     }
 
+    /// Returns the expected share that is sold of `amount_wh` on top of `escrow_wh`.
+    pub fn compute_mean_value(&mut self, escrow_wh: u32, amount_wh: u32) -> f64 {
+        let sample_count = amount_wh.div_ceil(self.model.cell_wh).max(1);
+        let step_wh = amount_wh / sample_count;
+        let values = (0..sample_count).map(|index| self.get_marginal_value(escrow_wh.saturating_add(index * step_wh)));
+        values.sum::<f64>() / f64::from(sample_count)
+    }
+
     /// Returns the probability of at least one session.
     pub fn get_visit_probability(&self) -> f64 {
         self.survival[0]

@@ -13,18 +13,25 @@ use crate::{BYTE_PRICE_WH, Holding, Prediction, STEP_WH, round_down_to_step, rou
 
 pub const MAX_GRANT_PARTS: usize = 64;
 /// Share of the balance that a driver is expected to spend before the next top-up.
-const HORIZON_SHARE: f64 = 0.47;
+pub(crate) const HORIZON_SHARE: f64 = 0.47;
 /// A part's share of the record, and its deposit.
 const PART_BYTES: f64 = 5.0;
 
-struct Part<'a> {
-    charger: ChargerId,
-    curve: DemandCurve<'a>,
+pub(crate) struct Part<'a> {
+    pub charger: ChargerId,
+    pub curve: DemandCurve<'a>,
     /// Credit at the charger that no plan reserves, this part included.
     escrow_wh: u32,
-    amount_wh: u32,
+    pub amount_wh: u32,
     /// Expected served energy that this part adds; infinite if a plan needs it.
     gain_wh: f64,
+}
+
+impl<'a> Part<'a> {
+    /// Returns an empty part at a charger without credit.
+    pub fn new(charger: ChargerId, curve: DemandCurve<'a>) -> Self {
+        Self { charger, curve, escrow_wh: 0, amount_wh: 0, gain_wh: 0.0 }
+    }
 }
 
 impl Prediction {
@@ -85,14 +92,14 @@ impl Prediction {
 }
 
 #[derive(Default)]
-struct Assignment {
+pub(crate) struct Assignment {
     /// Expected served energy.
     gain_wh: f64,
-    last_marginal_value: f64,
+    pub last_marginal_value: f64,
 }
 
 /// Adds `amount_wh` to `parts`, which must not be empty.
-fn assign_cells(parts: &mut [Part], mut amount_wh: u32, cell_wh: u32) -> Assignment {
+pub(crate) fn assign_cells(parts: &mut [Part], mut amount_wh: u32, cell_wh: u32) -> Assignment {
     // The bit patterns of non-negative floats sort in numeric order.
     let build_key = |part: &mut Part, index: usize| (part.curve.get_marginal_value(part.escrow_wh).to_bits(), index);
     let mut heap: BinaryHeap<_> = parts.iter_mut().enumerate().map(|(index, part)| build_key(part, index)).collect();

@@ -9,6 +9,7 @@ mod contact;
 mod error;
 mod key_rotation;
 mod listener;
+mod reserve;
 mod revision;
 mod routes;
 mod trip_needs;

@@ -42,6 +42,7 @@ impl Action {
             | Self::Block(_)
             | Self::Collect(_)
             | Self::CreateInvitation(_)
+            | Self::GrantReserve(_)
             | Self::ImportBankFile(_)
             | Self::ImportMembers(_)
             | Self::InviteNewMembers(_)

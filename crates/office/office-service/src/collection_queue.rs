@@ -1,10 +1,11 @@
-//! Commits the collections of concurrent wallets together. After a large import, every open app collects within a
+//! Commits the collections and reserve requests of concurrent wallets together. After a large import, every open app collects within a
 //! minute, which is more than the disk could sync one by one.
 
 use std::sync::mpsc::{Sender, channel};
 
 use anyhow::Context as _;
 use cowbridge_office::AccountReader;
+use cowbridge_phone::ReserveRequest;
 use cowbridge_protocol::{TopUpRequest, WalletUpdate};
 use cowbridge_runtime::RequestFile;
 use cowbridge_treasury::AuditLog;
@@ -17,7 +18,12 @@ use crate::{Actor, Bookkeeper, Context, OfficeService, TopUps};
 /// A poll can wait for one commit.
 const MAX_COMMIT_COLLECTION_COUNT: usize = 192;
 
-type Collection = (RequestFile, Sender<anyhow::Result<WalletUpdate>>);
+pub(crate) enum WalletRequest {
+    Collect(RequestFile),
+    Reserve(ReserveRequest),
+}
+
+type Collection = (WalletRequest, Sender<anyhow::Result<WalletUpdate>>);
 
 #[derive(Default)]
 pub(crate) struct CollectionQueue {
@@ -28,6 +34,10 @@ pub(crate) struct CollectionQueue {
 impl OfficeService {
     /// Has the effect of [`Collect`](crate::accounts::Collect), with the requesting wallet as the actor.
     pub fn collect_for_wallet(&self, request: RequestFile) -> anyhow::Result<WalletUpdate> {
+        self.queue_request(WalletRequest::Collect(request))
+    }
+
+    pub(crate) fn queue_request(&self, request: WalletRequest) -> anyhow::Result<WalletUpdate> {
         let (sender, receiver) = channel();
         let mut waiting = self.collections.waiting.lock();
         waiting.push((request, sender));
@@ -59,10 +69,17 @@ impl OfficeService {
         let ((requests, senders), time): ((Vec<_>, Vec<_>), _) = (collections.unzip(), self.get_time());
         books.treasury.set_temporary_storage(true)?;
         let results = books.run_transaction(false, time, |books| {
-            let collect = |request: RequestFile| {
-                let actor = Actor::Wallet(request.top_up.key);
+            let collect = |request: WalletRequest| {
+                let actor = Actor::Wallet(match &request {
+                    WalletRequest::Collect(request) => request.top_up.key,
+                    WalletRequest::Reserve(request) => request.account.key,
+                });
                 books.run_transaction(false, time, |books| {
-                    run_collection(request, &mut Context::new(self, books, &actor, false, time))
+                    let context = &mut Context::new(self, books, &actor, false, time);
+                    match request {
+                        WalletRequest::Collect(request) => run_collection(request, context),
+                        WalletRequest::Reserve(request) => context.grant_reserve(&request).map(|_| request.account),
+                    }
                 })
             };
             anyhow::Ok(Vec::from_iter(requests.into_iter().map(collect)))

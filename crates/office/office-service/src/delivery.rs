@@ -3,7 +3,9 @@
 
 use cowbridge_office::{CreditPositions, Destinations, OfficeError};
 use cowbridge_phone::{Region, RemotePurchase};
-use cowbridge_protocol::{ChargerId, DriverId, MAX_AMOUNT_WH, RecordNumber, TopUpRequest};
+use cowbridge_protocol::{
+    ChargerId, DriverId, MAX_AMOUNT_WH, MAX_GRANT_PART_COUNT, RESERVE, RecordNumber, TopUpRequest,
+};
 use cowbridge_treasury::{COLLECTION_TIMEOUT_S, Deliveries, HeldPayments, TreasuryError};
 use serde::{Deserialize, Serialize};
 
@@ -74,7 +76,9 @@ impl DeliveryQueue {
             let directory = books.office.get_node().get_replica().get_directory();
             let region = self.region.get_or_insert_with(|| Region::new(directory.clone()));
             let trips = TripShare::compute(books, driver, amount_wh, time)?;
-            let parts_wh = trips.add_rest(choose_parts(books, region, driver, trips.rest_wh, time)?);
+            let is_online = books.office.get_member(driver)?.is_online(time);
+            let parts_wh = choose_parts(books, region, driver, trips.rest_wh, time)?;
+            let parts_wh = trips.add_rest(if is_online { add_reserve_part(parts_wh) } else { parts_wh });
             if parts_wh.is_empty() {
                 let cause = "nothing shows where they charge; their phone must collect the payment";
                 delivery.failures.push(format!("cannot credit driver={driver}: {cause}"));
@@ -106,6 +110,14 @@ impl DeliveryQueue {
     }
 }
 
+/// Adds half of `parts_wh` for the reserve, which makes a third of the delivery. A wallet that has missed the payment by
+/// a day draws on it at its next contact.
+fn add_reserve_part(parts_wh: Vec<(ChargerId, u32)>) -> Vec<(ChargerId, u32)> {
+    let reserve_wh = parts_wh.iter().map(|&(_, part_wh)| part_wh / 2).fold(0, u32::saturating_add).min(MAX_AMOUNT_WH);
+    let is_added = reserve_wh > 0 && parts_wh.len() < MAX_GRANT_PART_COUNT;
+    parts_wh.into_iter().chain(is_added.then_some((RESERVE, reserve_wh))).collect()
+}
+
 /// Returns no parts if nothing shows where the driver charges. The payment then stays uncollected.
 fn choose_parts(
     books: &Bookkeeper,
@@ -120,7 +132,7 @@ fn choose_parts(
     if visits.is_empty() {
         // The top-up leaves out or replaces the chargers that can hold no credit.
         let parts_wh = Deliveries::new(&books.treasury).list_requested_parts(driver)?;
-        return Ok(parts_wh.into_iter().filter(|&(_, part_wh)| part_wh > 0).collect());
+        return Ok(parts_wh.into_iter().filter(|&(charger, part_wh)| charger != RESERVE && part_wh > 0).collect());
     }
     visits.iter_mut().for_each(|(_, charger, _)| *charger = Destinations::new(&books.office).redirect_credit(*charger));
     let convert_amount = |amount_wh: i64| amount_wh.min(MAX_AMOUNT_WH.into()) as u32;

@@ -1,7 +1,7 @@
 //! What only the office's memory has: payments that are not final, and the location of credit. Nothing is changed.
 
 pub use cowbridge_office::PendingSession;
-use cowbridge_office::{CreditPositions, PendingEntries};
+use cowbridge_office::{CreditPositions, PendingEntries, Reserves};
 use cowbridge_protocol::DriverId;
 use cowbridge_treasury::{Projections, Statement};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,8 @@ pub struct InspectDriver {
 pub struct DriverActivity {
     /// Charger names with the credit there, according to the final ledger.
     pub holdings_wh: Vec<(String, i64)>,
+    /// The credit that waits at the office.
+    pub reserve_wh: u32,
     /// As it will be once the pending payments and closes are final.
     pub statement: Statement,
     /// What a refund will then pay, if the account is closed and has credit.
@@ -38,6 +40,7 @@ impl Command for InspectDriver {
             .transpose()?;
         Ok(DriverActivity {
             holdings_wh: CreditPositions::new(office).locate_credit(self.driver),
+            reserve_wh: Reserves::new(office).get_reserve_wh(self.driver),
             statement,
             refund_minor,
         })

@@ -52,6 +52,7 @@ pub mod prices;
 pub mod releases;
 pub mod reports;
 mod request;
+pub mod reserves;
 pub mod restore;
 mod restore_copies;
 mod restore_files;

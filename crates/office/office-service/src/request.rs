@@ -155,6 +155,7 @@ define_actions! {
     Command accounts::Block,
     Command accounts::CloseAccount,
     Command accounts::Collect,
+    Command reserves::GrantReserve,
     Command accounts::EnrollDriver,
     Command accounts::ReplacePhone,
     Command accounts::RotateKey,

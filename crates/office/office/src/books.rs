@@ -324,6 +324,20 @@ impl<'a> CreditPositions<'a> {
         holdings.filter(|&(_, amount_wh)| amount_wh > 0).collect()
     }
 
+    /// Returns the driver's credit at all chargers, in transit and in the reserve.
+    pub(crate) fn sum_credit_wh(self, driver: DriverId) -> i64 {
+        self.list_chargers_of(driver)
+            .into_iter()
+            .map(|charger| self.get_position(driver, charger).sum_credit_wh())
+            .sum()
+    }
+
+    /// Returns what the driver has spent at each charger where that is anything.
+    pub(crate) fn list_spending_wh(self, driver: DriverId) -> Vec<(ChargerId, i64)> {
+        let get_spending = |charger| (charger, self.get_position(driver, charger).outflow.spent_wh);
+        self.list_chargers_of(driver).into_iter().map(get_spending).filter(|&(_, spent_wh)| spent_wh > 0).collect()
+    }
+
     /// Returns the driver's cap: opening balances and top-ups, lost ones that later totals include among them.
     pub fn sum_granted_wh(self, driver: DriverId) -> i64 {
         let founder = self.office.node.get_replica().get_openings().get_member(driver);

@@ -78,6 +78,10 @@ pub enum OfficeError {
     AllowanceTooLarge { charger: ChargerId, cap_wh: u32 },
     #[error("reserve_percent={reserve_percent} exceeds 100")]
     ReserveTooLarge { reserve_percent: u8 },
+    #[error("driver={driver} has had {grant_count} grants from the reserve within a day; repeat the request tomorrow")]
+    TooManyReserveGrants { driver: DriverId, grant_count: usize },
+    #[error("the office is on hold: {0}")]
+    OnHold(crate::Hold),
     #[error("the grant is invalid: {0}")]
     InvalidGrant(&'static str),
     #[error("reference={reference:?} has already credited driver={driver} with amount_wh={amount_wh}")]

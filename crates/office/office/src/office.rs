@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::Citations;
 use cowbridge_node::{Disks, Identity, Network, Node, NodeError};
+use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
     Annex, ChargerId, ChargerInfo, DriverId, FOUNDING_NUMBERS, Genesis, Grant, GrantKind, GrantValue, KeyId, LedgerKey,
     MAX_AMOUNT_WH, MAX_GRANT_PART_COUNT, Openings, PrivateRecord, RESERVE, SecretKey, TopUpRequest, WalletUpdate,
@@ -45,6 +46,11 @@ pub fn create_genesis(
     let genesis = Genesis::new(secret_key.get_public_key(), start_time, chargers, openings, &ledger_key);
     let network = genesis.roster.compute_network_id();
     (genesis, Identity { network, peer: Peer::Office, secret_key, ledger_key, enrolment: None })
+}
+
+fn require_valid_parts(parts_wh: &[(ChargerId, u32)]) -> Result<(), OfficeError> {
+    let is_valid = (1..=MAX_GRANT_PART_COUNT).contains(&parts_wh.len()) && parts_wh.iter().all(|part| part.1 > 0);
+    is_valid.then_some(()).ok_or(OfficeError::InvalidGrant("it must have 1 to 64 parts, none of them empty"))
 }
 
 impl Office {
@@ -128,11 +134,12 @@ impl Office {
         let requested_wh: u64 = request.parts_wh.iter().map(|&(_, amount_wh)| u64::from(amount_wh)).sum();
         match self.find_top_up(reference)? {
             None => {
-                if request.parts_wh.iter().any(|&(charger, _)| charger == RESERVE) {
-                    return Err(OfficeError::UnusableCharger(RESERVE));
-                }
                 let parts_wh = Settlements::new(self).divide_top_up(driver, &request.parts_wh);
-                self.sign_grant(driver, GrantKind::TopUp { reference: reference_hash }, &parts_wh, value, time)?;
+                require_valid_parts(&parts_wh)?;
+                let has_reserve_part = request.parts_wh.iter().any(|&(charger, _)| charger == RESERVE);
+                let terms = self.registry.members[&driver].describe_first_reserve().filter(|_| has_reserve_part);
+                let annex = Annex { value, office_data: terms.as_ref().map_or(Vec::new(), encode), ..Annex::default() };
+                self.sign_parts(driver, GrantKind::TopUp { reference: reference_hash }, &parts_wh, annex, time)?;
             }
             Some((credited, grant)) => {
                 let amount_wh = grant.sum_amount_wh();
@@ -166,11 +173,19 @@ impl Office {
         value: Option<GrantValue>,
         time: i64,
     ) -> Result<(), OfficeError> {
-        if !(1..=MAX_GRANT_PART_COUNT).contains(&parts_wh.len())
-            || parts_wh.iter().any(|&(_, amount_wh)| amount_wh == 0)
-        {
-            return Err(OfficeError::InvalidGrant("it must have 1 to 64 parts, none of them empty"));
-        }
+        require_valid_parts(parts_wh)?;
+        self.sign_parts(driver, kind, parts_wh, Annex { value, ..Annex::default() }, time)
+    }
+
+    /// Like [`Self::sign_grant`], but a part may be empty. It adds the parts to `annex`.
+    pub(crate) fn sign_parts(
+        &mut self,
+        driver: DriverId,
+        kind: GrantKind,
+        parts_wh: &[(ChargerId, u32)],
+        annex: Annex,
+        time: i64,
+    ) -> Result<(), OfficeError> {
         if !matches!(kind, GrantKind::TopUp { .. }) {
             RecordStatus::new(self).require_all_records()?;
         }
@@ -188,7 +203,6 @@ impl Office {
         let compute_part = |(charger, total_wh)| total_wh - member.totals_wh.get(charger).unwrap_or(&0);
         let parts_wh = totals_wh.iter().map(compute_part).collect();
         let grant = Grant { driver, kind, totals_wh: totals_wh.into_iter().collect() };
-        self.sign_with_annex(&PrivateRecord::Grant(grant), Annex { parts_wh, value, ..Annex::default() }, time)
-            .map(drop)
+        self.sign_with_annex(&PrivateRecord::Grant(grant), Annex { parts_wh, ..annex }, time).map(drop)
     }
 }

@@ -146,8 +146,11 @@ impl<'a> RecordRecovery<'a> {
             let annex = annex.flatten();
             let is_rotation = annex.as_ref().is_some_and(|annex| annex.is_rotation);
             let value = annex.as_ref().and_then(|annex| annex.value);
+            let has_terms = matches!(content, Some(PrivateRecord::Grant(_)))
+                && annex.as_ref().is_some_and(|annex| !annex.office_data.is_empty());
+            let reserve_terms = has_terms.then(|| self.office.read_office_data(number)).flatten();
             let (time, parts_wh) = annex.map(|annex| (start_time + i64::from(annex.elapsed_s), annex.parts_wh)).unzip();
-            let record = ReadRecord { number, content, time, parts_wh, is_rotation, value };
+            let record = ReadRecord { number, content, time, parts_wh, is_rotation, value, reserve_terms };
             if let Some(conflict) = self.check_foreign_record(&record) {
                 self.report_conflict(conflict);
             }

@@ -11,6 +11,7 @@ use cowbridge_sync::RecordSet;
 
 use crate::FORGIVENESS_GRANT;
 use crate::allowance::{AllowanceHistory, apply_allowance};
+use crate::reserves::ReserveTerms;
 use crate::settlement::IssuedRecall;
 
 /// One grant, with its parts instead of its running totals.
@@ -23,6 +24,8 @@ pub struct IssuedGrant {
     pub time: Option<i64>,
     /// For a top-up. Releases up to 0.4.0 did not record that.
     pub value: Option<GrantValue>,
+    /// For a grant from the reserve that a wallet has requested: [`ReserveTerms::drawn_wh`].
+    drawn_wh: Option<i64>,
 }
 
 impl IssuedGrant {
@@ -45,6 +48,10 @@ pub struct Member {
     /// The sum of the grants of kind [`FORGIVENESS_GRANT`].
     pub(crate) forgiveness_wh: i64,
     pub(crate) recalls: BTreeMap<ChargerId, IssuedRecall>,
+    /// The newest grant that states any.
+    pub(crate) reserve_terms: Option<(RecordNumber, ReserveTerms)>,
+    /// The greatest [`ReserveTerms::drawn_wh`].
+    pub(crate) stated_drawn_wh: i64,
     /// The opening balance plus all parts of grants, per charger.
     pub totals_wh: BTreeMap<ChargerId, u32>,
     /// What replacement grants have cancelled, per charger.
@@ -93,7 +100,7 @@ impl Member {
     }
 }
 
-/// A record as the office reads it. `time`, `parts_wh`, `is_rotation` and `value` are from its annex.
+/// A record as the office reads it. The fields from `time` on are from its annex.
 pub(crate) struct ReadRecord {
     pub number: RecordNumber,
     /// `None` for a public record.
@@ -102,6 +109,7 @@ pub(crate) struct ReadRecord {
     pub parts_wh: Option<Vec<u32>>,
     pub is_rotation: bool,
     pub value: Option<GrantValue>,
+    pub reserve_terms: Option<ReserveTerms>,
 }
 
 /// Apart from `public_record_times`, its state does not depend on the order in which records arrive.
@@ -197,7 +205,8 @@ impl Registry {
     }
 
     /// Applies a record that is not in `received`.
-    pub(crate) fn apply(&mut self, ReadRecord { number, content, time, parts_wh, is_rotation, value }: ReadRecord) {
+    pub(crate) fn apply(&mut self, record: ReadRecord) {
+        let ReadRecord { number, content, time, parts_wh, is_rotation, value, reserve_terms } = record;
         self.received.insert(number..number + 1);
         self.last_record_time = time.or(self.last_record_time);
         self.public_record_times.extend(self.last_record_time.filter(|_| content.is_none()).map(|time| (number, time)));
@@ -217,7 +226,7 @@ impl Registry {
             Some(PrivateRecord::ChangeHost { charger, .. }) => self.host_records.push((number, charger)),
             Some(PrivateRecord::Grant(grant)) => match parts_wh {
                 Some(_) if grant.kind == GrantKind::Correction => self.note_totals(&grant),
-                Some(parts_wh) => self.apply_grant(number, grant, parts_wh, time, value),
+                Some(parts_wh) => self.apply_grant(number, grant, parts_wh, time, value, reserve_terms),
                 None => {
                     self.note_totals(&grant);
                     self.deferred.insert(number, grant);
@@ -271,7 +280,7 @@ impl Registry {
                 total_wh.saturating_sub(earlier_wh)
             };
             let parts_wh = grant.totals_wh.iter().map(compute_part).collect();
-            self.apply_grant(number, grant, parts_wh, None, None);
+            self.apply_grant(number, grant, parts_wh, None, None, None);
             self.applied.push(number);
         }
     }
@@ -280,17 +289,33 @@ impl Registry {
         &mut self,
         record: RecordNumber,
         grant: Grant,
-        parts_wh: Vec<u32>,
+        mut parts_wh: Vec<u32>,
         time: Option<i64>,
         value: Option<GrantValue>,
+        reserve_terms: Option<ReserveTerms>,
     ) {
         let Grant { driver, kind, totals_wh } = grant;
+        let drawn_wh = reserve_terms.filter(|_| kind == GrantKind::Settlement).map(|terms| terms.drawn_wh);
+        if let Some(terms) = reserve_terms {
+            let member = self.members.entry(driver).or_default();
+            // Two copies of the office that have answered the same request have signed the same totals.
+            let is_same = |other: &IssuedGrant| {
+                let parts = totals_wh.iter().zip(&parts_wh).map(|(&(charger, _), &part_wh)| (charger, part_wh));
+                other.drawn_wh == drawn_wh && other.parts_wh.iter().copied().eq(parts)
+            };
+            if drawn_wh.is_some_and(|it| it <= member.stated_drawn_wh) && member.grants.iter().rev().any(is_same) {
+                parts_wh.fill(0);
+            }
+            member.stated_drawn_wh = member.stated_drawn_wh.max(terms.drawn_wh);
+            member.reserve_terms =
+                member.reserve_terms.filter(|&(newest, _)| newest > record).or(Some((record, terms)));
+        }
         let add_part = |((charger, total_wh), part_wh)| {
             self.raise_total(driver, charger, part_wh, total_wh);
             (charger, part_wh)
         };
         let parts_wh = totals_wh.into_iter().zip(parts_wh).map(add_part).collect();
-        let issued = IssuedGrant { record, kind, parts_wh, time, value };
+        let issued = IssuedGrant { record, kind, parts_wh, time, value, drawn_wh };
         let member = self.members.entry(driver).or_default();
         if issued.kind == FORGIVENESS_GRANT {
             member.forgiveness_wh += issued.sum_amount_wh() as i64;
@@ -351,6 +376,7 @@ mod tests {
                     parts_wh,
                     is_rotation: false,
                     value: None,
+                    reserve_terms: None,
                 });
             }
             let member = &registry.members[&DriverId(0)];

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::debts::{Debt, DebtAssessment};
 use crate::{
     AllowanceIssuer, CreditPositions, Debts, Destinations, FORGIVENESS_GRANT, Office, OfficeError, RecordStatus,
-    split_amount,
+    Reserves, split_amount,
 };
 
 const DAY_MINUTES: u32 = 24 * 60;
@@ -25,7 +25,7 @@ const DAY_MINUTES: u32 = 24 * 60;
 /// has placed it.
 const RECALL_DELAY_MINUTES: u32 = 10 * DAY_MINUTES;
 /// After this, the office recalls from other chargers too. The first recall stays valid.
-const RECALL_TIMEOUT_MINUTES: u32 = 14 * DAY_MINUTES;
+pub(crate) const RECALL_TIMEOUT_MINUTES: u32 = 14 * DAY_MINUTES;
 /// How long forgiveness waits for the close of a session under a revoked key, which a tampered charger may never write.
 const CLOSE_TIMEOUT_MINUTES: u32 = 10 * DAY_MINUTES;
 /// Debts that become final within this time share a record.
@@ -50,7 +50,7 @@ pub struct SettlementReport {
 }
 
 /// Returns a part for each debt, as far as `rest_wh` reaches, and subtracts them from it.
-fn cover_debts(debts: &[Debt], rest_wh: &mut u32) -> Vec<(ChargerId, u32)> {
+pub(crate) fn cover_debts(debts: &[Debt], rest_wh: &mut u32) -> Vec<(ChargerId, u32)> {
     let cover_debt = |debt: &Debt| {
         let part_wh = debt.collectible_wh.min(*rest_wh);
         *rest_wh -= part_wh;
@@ -59,8 +59,38 @@ fn cover_debts(debts: &[Debt], rest_wh: &mut u32) -> Vec<(ChargerId, u32)> {
     debts.iter().filter_map(cover_debt).take(MAX_GRANT_PART_COUNT / 2).collect()
 }
 
-fn sum_parts_wh(parts_wh: &[(ChargerId, u32)]) -> u64 {
+pub(crate) fn sum_parts_wh(parts_wh: &[(ChargerId, u32)]) -> u64 {
     parts_wh.iter().map(|&(_, part_wh)| u64::from(part_wh)).sum()
+}
+
+/// Returns each of the `requested` parts less the driver's final debt there, which the office covers by itself.
+///
+/// Credit at a charger repays any debt there, so a charger that is owed what is not the member's to repay gets 0. After
+/// a restore, the ledger may lack a debt that a record has written off.
+pub(crate) fn deduct_debts(
+    office: &Office,
+    driver: DriverId,
+    debts: &[Debt],
+    requested: &[(ChargerId, u32)],
+) -> Vec<(ChargerId, u32)> {
+    let write_offs = RecordLookup::new(office.node.get_replica()).list_write_offs(driver);
+    let deduct_debt = |&(charger, part_wh): &(ChargerId, u32)| match debts.iter().find(|it| it.charger == charger) {
+        None if write_offs.iter().any(|&(creditor, _)| creditor == charger) => (charger, 0),
+        Some(debt) if debt.collectible_wh < debt.uncovered_wh => (charger, 0),
+        debt => (charger, part_wh.saturating_sub(debt.map_or(0, |debt| debt.collectible_wh))),
+    };
+    requested.iter().map(deduct_debt).collect()
+}
+
+/// Returns the driver's recall at `charger` that the final ledger does not show as executed, unless it is void.
+pub(crate) fn find_pending_recall(office: &Office, driver: DriverId, charger: ChargerId) -> Option<IssuedRecall> {
+    let member = &office.registry.members[&driver];
+    let recall = *member.recalls.get(&charger)?;
+    let executed_record = office.books.states.get(charger.to_index())?.get_recalled(driver).map(|it| it.record);
+    // Chargers ignore a recall that a top-up has followed.
+    let last_top_up = member.grants.iter().rfind(|grant| matches!(grant.kind, GrantKind::TopUp { .. }));
+    let void_record = executed_record.max(last_top_up.map(|grant| grant.record));
+    (recall.limit_wh > 0 && Some(recall.record) > void_record).then_some(recall)
 }
 
 pub struct Settlements<'a> {
@@ -86,8 +116,7 @@ impl<'a> Settlements<'a> {
     }
 
     fn get_reserve_wh(&self, driver: DriverId) -> u32 {
-        CreditPositions::new(self.office).get_position(driver, RESERVE).sum_credit_wh().clamp(0, MAX_AMOUNT_WH.into())
-            as u32
+        Reserves::new(self.office).get_reserve_wh(driver)
     }
 
     /// Returns the parts of a top-up: the driver's final debts, their reserve, and the rest in proportion to what the
@@ -109,16 +138,7 @@ impl<'a> Settlements<'a> {
         let reserve_part_wh = target_wh.saturating_sub(self.get_reserve_wh(driver)).min(rest_wh) / STEP_WH * STEP_WH;
         parts_wh.push((RESERVE, reserve_part_wh));
         rest_wh -= reserve_part_wh;
-        // Credit at a charger repays any debt there, also one that is not the member's to repay. After a restore, the
-        // ledger may lack a debt that a record has written off.
-        let write_offs = RecordLookup::new(self.office.node.get_replica()).list_write_offs(driver);
-        let compute_weight =
-            |&(charger, part_wh): &(ChargerId, u32)| match debts.iter().find(|it| it.charger == charger) {
-                None if write_offs.iter().any(|&(creditor, _)| creditor == charger) => (charger, 0),
-                Some(debt) if debt.collectible_wh < debt.uncovered_wh => (charger, 0),
-                debt => (charger, part_wh.saturating_sub(debt.map_or(0, |debt| debt.collectible_wh))),
-            };
-        let weights = merge_parts(requested.iter().map(compute_weight));
+        let weights = merge_parts(deduct_debts(self.office, driver, &debts, requested));
         if sum_parts_wh(&weights) == u64::from(rest_wh) {
             parts_wh.extend(weights);
         } else if weights.is_empty() {
@@ -135,7 +155,10 @@ impl<'a> Settlements<'a> {
     pub fn settle_advances(&mut self, time: i64) -> Result<SettlementReport, OfficeError> {
         let mut report = SettlementReport::default();
         let registry = self.office.get_registry()?;
-        if registry.allowances.is_empty() && registry.members.values().all(|member| !member.is_closed) {
+        if registry.allowances.is_empty()
+            && !registry.grantees.contains_key(&RESERVE)
+            && registry.members.values().all(|member| !member.is_closed)
+        {
             return Ok(report);
         }
         RecordStatus::new(self.office).require_all_records()?;
@@ -144,10 +167,15 @@ impl<'a> Settlements<'a> {
         let mut drivers = BTreeSet::from_iter(debts.map(|(driver, _)| driver));
         drivers.retain(|driver| self.office.registry.members.contains_key(driver));
         // A driver who owes nothing may still have a pending recall, or have repaid forgiven advances.
+        let reserves = Reserves::new(self.office);
         drivers.extend(self.office.registry.members.iter().filter_map(|(&driver, member)| {
-            (!member.recalls.is_empty() || Debts::new(self.office).has_revoked_loan(driver, member)).then_some(driver)
+            (!member.recalls.is_empty() && !reserves.is_kept(driver, time)
+                || Debts::new(self.office).has_revoked_loan(driver, member))
+            .then_some(driver)
         }));
-        drivers.extend(CreditPositions::new(self.office).list_drivers_at(RESERVE));
+        let holders = CreditPositions::new(self.office).list_drivers_at(RESERVE).into_iter();
+        drivers
+            .extend(holders.filter(|&driver| !reserves.is_kept(driver, time) && reserves.get_reserve_wh(driver) > 0));
         drivers.extend(CreditPositions::new(self.office).list_unrecalled_credit().into_iter().map(|credit| credit.0));
         self.office.sign_batch(|office| {
             drivers.into_iter().try_for_each(|driver| {
@@ -208,10 +236,18 @@ impl<'a> Settlements<'a> {
         }
         let debts = Debts::new(self.office).list_debts(driver);
         let mut parts_wh = cover_debts(&debts, &mut { reserve_wh });
+        let reserves = Reserves::new(self.office);
         report.settled_wh += sum_parts_wh(&parts_wh);
-        if parts_wh.is_empty() && self.office.registry.get_reserve_percent() == 0 && !member.is_closed {
+        if parts_wh.is_empty()
+            && self.office.registry.get_reserve_percent() == 0
+            && !member.is_closed
+            && !reserves.is_kept(driver, time)
+        {
             let used_charger = member.totals_wh.keys().next().copied().unwrap_or(RESERVE);
-            let mut destinations = Destinations::new(self.office).choose_destinations(driver, used_charger);
+            let mut destinations = reserves.list_frequent_chargers(driver);
+            if destinations.is_empty() {
+                destinations = Destinations::new(self.office).choose_destinations(driver, used_charger);
+            }
             destinations.retain(|&(charger, _)| debts.iter().all(|debt| debt.charger != charger));
             parts_wh = split_amount(reserve_wh, &destinations);
             report.returned_wh += sum_parts_wh(&parts_wh);
@@ -223,23 +259,12 @@ impl<'a> Settlements<'a> {
         }
     }
 
-    /// Returns the driver's recall at `charger` that the final ledger does not show as executed, unless it is void.
-    fn find_pending_recall(&self, driver: DriverId, charger: ChargerId) -> Option<IssuedRecall> {
-        let member = &self.office.registry.members[&driver];
-        let recall = *member.recalls.get(&charger)?;
-        let executed_record =
-            self.office.books.states.get(charger.to_index())?.get_recalled(driver).map(|it| it.record);
-        // Chargers ignore a recall that a top-up has followed.
-        let last_top_up = member.grants.iter().rfind(|grant| matches!(grant.kind, GrantKind::TopUp { .. }));
-        let void_record = executed_record.max(last_top_up.map(|grant| grant.record));
-        (recall.limit_wh > 0 && Some(recall.record) > void_record).then_some(recall)
-    }
-
     /// A recall that finds no escrow stays valid, so once no debt needs it, it would take credit that arrives later.
     fn withdraw_recalls(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
         let member = &self.office.registry.members[&driver];
-        let sources = member.recalls.keys().copied().filter(|_| !member.is_closed);
-        let pending = sources.filter(|&charger| self.find_pending_recall(driver, charger).is_some());
+        let is_kept = Reserves::new(self.office).is_kept(driver, time);
+        let sources = member.recalls.keys().copied().filter(|_| !member.is_closed && !is_kept);
+        let pending = sources.filter(|&charger| find_pending_recall(self.office, driver, charger).is_some());
         let limits_wh = Vec::from_iter(pending.take(MAX_GRANT_PART_COUNT).map(|charger| (charger, 0)));
         if !limits_wh.is_empty() && Debts::new(self.office).list_debts(driver).iter().all(|it| it.collectible_wh == 0) {
             let minute = self.count_minutes(time);
@@ -264,7 +289,7 @@ impl<'a> Settlements<'a> {
             let state = &self.office.books.states[*charger];
             *credit_wh -= i64::from(state.get_advances().get_debt_wh(driver));
             let is_usable = *credit_wh > 0 && self.office.node.is_in_good_standing(*charger);
-            let pending = self.find_pending_recall(driver, *charger).filter(|_| is_usable);
+            let pending = find_pending_recall(self.office, driver, *charger).filter(|_| is_usable);
             let recent = pending.filter(|recall| minute.abs_diff(recall.minute) < RECALL_TIMEOUT_MINUTES);
             missing_wh -= recent.map_or(0, |recall| (*credit_wh).min(recall.limit_wh.into()));
             // A charger executes an old recall only at its next sale, so that of a closed account is renewed.

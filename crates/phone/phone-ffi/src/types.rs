@@ -66,6 +66,7 @@ pub enum PlanOutlook {
     Blocked,
     /// Another phone with this key keeps moving the credit elsewhere, so the wallet orders no more.
     Contested,
+    AtOffice,
 }
 
 #[derive(uniffi::Record)]
@@ -121,6 +122,8 @@ pub struct PlannedStop {
     /// At the charger, and kept for this stop.
     pub ready_wh: u32,
     pub in_transit_wh: u32,
+    /// What the next `request_reserve` asks the office to send.
+    pub reserve_wh: u32,
     /// What the next contact orders.
     pub unsent_wh: u32,
     /// What the wallet orders only once a second charger has confirmed the balance.
@@ -197,7 +200,7 @@ pub struct Balance {
     /// Largest first.
     pub available: Vec<Credit>,
     pub in_transit: Vec<Transit>,
-    /// Held at the office, to repay advances.
+    /// Held at the office, which grants it to any charger on request, and repays advances from it.
     pub reserve_wh: u32,
     /// Advances that have not been repaid.
     pub debts: Vec<Credit>,

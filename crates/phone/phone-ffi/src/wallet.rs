@@ -124,6 +124,24 @@ impl Wallet {
         Ok(phone.save_relay(time)?)
     }
 
+    /// Call it whenever the app can reach the office: the wallet sizes its reserve by these times. Returns the request
+    /// that funds the planned stops and refills the usual chargers, unless the wallet has and wants no reserve. The member
+    /// API needs its `challenge`, and `office grant-reserve` none. Pass the answer to `apply_answer`.
+    #[uniffi::method(default(challenge = None))]
+    pub fn request_reserve(&self, time: i64, challenge: Option<Vec<u8>>) -> Result<Option<Vec<u8>>, WalletError> {
+        let mut phone = self.phone.lock();
+        phone.record_online_contact(time)?;
+        let sign_request = |plan| phone.sign_reserve_request(challenge.unwrap_or_default(), plan).encode_file();
+        Ok(phone.plan_reserve(time).map(sign_request))
+    }
+
+    /// Sets the credit that waits at the office for planned stops. Without a value the wallet chooses it, and with 0 it
+    /// keeps no reserve.
+    pub fn set_reserve_minimum(&self, minimum_wh: Option<u32>) -> Result<(), WalletError> {
+        minimum_wh.filter(|&minimum_wh| minimum_wh > 0).map_or(Ok(()), check_amount)?;
+        Ok(self.phone.lock().set_reserve_minimum(minimum_wh)?)
+    }
+
     pub fn get_balance(&self, time: i64) -> Balance {
         let phone = self.phone.lock();
         let balance = phone.get_balance(time);
@@ -165,6 +183,7 @@ impl Wallet {
             outlook: plan.outlook,
             ready_wh: plan.ready_wh,
             in_transit_wh: plan.in_transit_wh,
+            reserve_wh: plan.reserve_wh,
             unsent_wh: plan.unsent_wh,
             unconfirmed_wh: plan.unconfirmed_wh,
             send_deadline: plan.send_deadline,

@@ -81,6 +81,7 @@ pub(crate) enum Outlook {
     Unfunded { shortfall_wh: u32 },
     Blocked,
     Contested,
+    AtOffice,
 }
 
 /// See `PlannedStop` in `crates/phone/phone`.
@@ -95,6 +96,7 @@ pub(crate) struct TripPlan {
     outlook: PlanOutlook,
     ready_wh: u32,
     in_transit_wh: u32,
+    reserve_wh: u32,
     unsent_wh: u32,
     unconfirmed_wh: u32,
     send_deadline: Option<i64>,
@@ -109,6 +111,7 @@ fn describe_plan(plan: &PlannedStop) -> TripPlan {
         outlook: plan.outlook,
         ready_wh: plan.ready_wh,
         in_transit_wh: plan.in_transit_wh,
+        reserve_wh: plan.reserve_wh,
         unsent_wh: plan.unsent_wh,
         unconfirmed_wh: plan.unconfirmed_wh,
         send_deadline: plan.send_deadline,
@@ -225,6 +228,10 @@ pub(crate) struct WalletSummary {
     total_wh: i64,
     available: Vec<Credit>,
     in_transit: Vec<Transit>,
+    /// At the office.
+    reserve_wh: u32,
+    /// `null` if the wallet chooses it.
+    reserve_minimum_wh: Option<u32>,
     stranded: Vec<Credit>,
     debts: Vec<Credit>,
     plans: Vec<TripPlan>,
@@ -253,6 +260,8 @@ pub(crate) fn describe_wallet(phone: &Phone, time: i64) -> Result<WalletSummary,
         total_wh: balance.get_total_wh(),
         available: describe_credits(&balance.available),
         in_transit: balance.in_transit.iter().map(describe_transit).collect(),
+        reserve_wh: balance.reserve_wh,
+        reserve_minimum_wh: phone.get_reserve_minimum(),
         stranded: describe_credits(&balance.stranded),
         debts: describe_credits(&balance.debts),
         plans: phone.list_plans(time).iter().map(describe_plan).collect(),

@@ -135,6 +135,34 @@ impl Wallet {
         self.phone.apply_update(&decode_answer(answer)?).with_code(OfficeRefused)
     }
 
+    #[wasm_bindgen(js_name = applyAnswerFile)]
+    pub fn apply_answer_file(&mut self, answer: &[u8]) -> Result<(), JsValue> {
+        self.phone.apply_update(&WalletUpdate::decode_file(answer).with_code(OfficeRefused)?).with_code(OfficeRefused)
+    }
+
+    #[wasm_bindgen(js_name = recordOnlineContact)]
+    pub fn record_online_contact(&mut self, time: f64) -> Result<(), JsValue> {
+        self.phone.record_online_contact(time as i64).with_code(WalletDamaged)
+    }
+
+    #[wasm_bindgen(js_name = setReserveMinimum)]
+    pub fn set_reserve_minimum(&mut self, minimum_wh: Option<u32>) -> Result<(), JsValue> {
+        self.phone.set_reserve_minimum(minimum_wh).with_code(WalletDamaged)
+    }
+
+    /// Returns a text that identifies what the wallet asks of its reserve, or nothing if it has and wants none.
+    #[wasm_bindgen(js_name = describeReservePlan)]
+    pub fn describe_reserve_plan(&self, time: f64) -> Option<String> {
+        self.phone.plan_reserve(time as i64).map(|plan| format!("{plan:?}"))
+    }
+
+    #[wasm_bindgen(js_name = signReserveRequest)]
+    pub fn sign_reserve_request(&self, challenge: Vec<u8>, time: f64) -> Vec<u8> {
+        self.phone
+            .sign_reserve_request(challenge, self.phone.plan_reserve(time as i64).unwrap_or_default())
+            .encode_file()
+    }
+
     #[wasm_bindgen(js_name = planStop)]
     pub fn plan_stop(&mut self, charger: u32, amount_wh: u32, stop_time: f64, time: f64) -> Result<(), JsValue> {
         match self.phone.plan_stop(ChargerId(charger), amount_wh, Some(stop_time as i64), time as i64) {

@@ -36,7 +36,7 @@ impl PlannedStop {
     /// Returns the credit that only a top-up can bring.
     pub(crate) fn get_urgent_wh(&self) -> u32 {
         match self.outlook {
-            PlanOutlook::Late { .. } => self.amount_wh - self.ready_wh,
+            PlanOutlook::Late { .. } | PlanOutlook::AtOffice => self.amount_wh - self.ready_wh,
             PlanOutlook::Contested => self.get_missing_wh(),
             PlanOutlook::Unfunded { shortfall_wh } => shortfall_wh,
             _ => 0,

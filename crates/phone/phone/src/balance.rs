@@ -27,7 +27,7 @@ pub struct Balance {
     /// Largest first.
     pub available: Vec<Credit>,
     pub in_transit: Vec<Transit>,
-    /// Held at the office, to repay advances.
+    /// Held at the office, which grants it to any charger on request, and repays advances from it.
     pub reserve_wh: u32,
     /// Advances that have not been repaid.
     pub debts: Vec<Credit>,

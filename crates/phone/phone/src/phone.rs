@@ -14,10 +14,11 @@ use crate::grant_view::GrantView;
 use crate::positions::{Positions, clamp_amount, list_holdings};
 use crate::relay::Relay;
 use crate::report::Recovery;
+use crate::reserve::ReserveSettings;
 use crate::wallet::{Wallet, v1, v2};
 use crate::{PhoneError, Region};
 
-const WALLET_VERSION: u16 = 4;
+const WALLET_VERSION: u16 = 5;
 const WALLET_FILE: &str = "wallet";
 
 pub struct Phone {
@@ -32,7 +33,11 @@ fn decode_wallet(file: &str, version: u16, bytes: &[u8]) -> Result<Wallet, Stora
         1 => decode_stored::<v1::Wallet>(file, bytes).map(Wallet::from),
         2 => decode_stored::<v2::Wallet>(file, bytes).map(Wallet::from),
         // Version 4 appends two maps, two sets, a revision, its time, an option, a map and a set, which start empty.
-        3 => decode_stored(file, &[bytes, &encode(&([0_usize; 4], 0_u64, 0_i64, None::<()>, [0_usize; 2]))].concat()),
+        3 => {
+            let appended = encode(&([0_usize; 4], 0_u64, 0_i64, None::<()>, [0_usize; 2]));
+            decode_wallet(file, 4, &[bytes, &appended].concat())
+        }
+        4 => decode_stored(file, &[bytes, &encode(&ReserveSettings::default())].concat()),
         WALLET_VERSION => decode_stored(file, bytes),
         found => Err(StorageError::UnsupportedVersion { file: file.into(), found, supported: WALLET_VERSION }),
     }
@@ -196,7 +201,12 @@ impl Phone {
         self.save_wallet().map(|()| true)
     }
 
-    fn split_grant(&self, amount_wh: u32, positions: &Positions, forecast_time: i64) -> Vec<(ChargerId, u32)> {
+    pub(crate) fn split_grant(
+        &self,
+        amount_wh: u32,
+        positions: &Positions,
+        forecast_time: i64,
+    ) -> Vec<(ChargerId, u32)> {
         let time = forecast_time - self.convert_time(0);
         let planned_wh = self.assign_top_up(amount_wh, positions, time);
         let is_usable = |charger| self.accepts_credit(charger, positions.get(&charger));
@@ -213,7 +223,7 @@ impl Phone {
     }
 
     /// Splits a purchase: first among the advances that this wallet has taken, and then among the chargers where the
-    /// driver is likely to need it.
+    /// driver is likely to need it and the reserve.
     pub fn request_top_up(&self, amount_wh: u32, time: i64) -> TopUpRequest {
         // As with orders, no single charger's word decides where credit goes. It can only lower a repayment.
         let [shown_positions, mut positions] =
@@ -230,11 +240,16 @@ impl Phone {
                 (position.net_wh, rest_wh) = (position.net_wh + i64::from(part_wh), rest_wh - part_wh);
             }
         }
-        let mut placed_parts_wh = self.split_grant(rest_wh, &positions, self.convert_time(time).max(1));
+        let mut placed_parts_wh = (self.split_with_reserve(rest_wh, &positions, time))
+            .unwrap_or_else(|| self.split_grant(rest_wh, &positions, self.convert_time(time).max(1)));
         if placed_parts_wh.is_empty() {
             placed_parts_wh = self.split_grant(rest_wh, &Positions::new(), self.convert_time(time).max(1));
         }
-        let parts_wh = merge_parts(parts_wh.into_iter().chain(placed_parts_wh));
+        self.build_request(merge_parts(parts_wh.into_iter().chain(placed_parts_wh)))
+    }
+
+    /// Without parts, it asks only for the account.
+    pub fn build_request(&self, parts_wh: Vec<(ChargerId, u32)>) -> TopUpRequest {
         let records = self.wallet.key_record.iter().chain(self.wallet.grants.values()).cloned().collect();
         TopUpRequest { key: self.get_public_key(), parts_wh, last_record: self.wallet.last_record, records }
     }

@@ -40,6 +40,8 @@ pub enum PlanOutlook {
     /// Another phone with this key keeps moving the credit elsewhere, so the wallet orders no more. A top-up funds the
     /// stop at once, and planning it again resumes the orders.
     Contested,
+    /// Transfers cannot fund it, but the reserve does at the next online contact.
+    AtOffice,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize)]
@@ -54,6 +56,8 @@ pub struct PlannedStop {
     pub ready_wh: u32,
     /// Ordered for this stop. With [`PlanOutlook::Late`], it may arrive after `stop_time`.
     pub in_transit_wh: u32,
+    /// What the next online contact sends from the reserve.
+    pub reserve_wh: u32,
     /// What the next contact orders.
     pub unsent_wh: u32,
     /// What the wallet orders only once a second charger has confirmed the balance.
@@ -99,7 +103,9 @@ impl Phone {
 
     /// Returns the plans that have not expired, oldest first.
     pub fn list_plans(&self, time: i64) -> Vec<PlannedStop> {
-        self.build_schedule(time, None).stops
+        let mut stops = self.build_schedule(time, None).stops;
+        self.assign_reserve(&mut stops, time);
+        stops
     }
 
     /// Removes the plans for `charger`, and returns whether there was one. Transfers that have been ordered go on.

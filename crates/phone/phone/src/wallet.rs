@@ -23,6 +23,7 @@ use crate::grant_view::GrantView;
 use crate::plans::TripPlan;
 use crate::receipts::{AwaitedClose, UnansweredPayment, UnseenPayment};
 use crate::report::{CONFIRMATION_TIMEOUT_S, Recovery};
+use crate::reserve::ReserveSettings;
 use crate::sessions::Sessions;
 use crate::usual_chargers::UsualChargers;
 
@@ -193,6 +194,8 @@ pub(crate) struct Wallet {
     /// The sources that have executed the wallet's last order to them, or may have before a change of key. Their rows do
     /// not show it after that change.
     pub executed_sources: BTreeSet<ChargerId>,
+    // Format version 4 ends here.
+    pub reserve: ReserveSettings,
 }
 
 impl Wallet {
@@ -227,6 +230,7 @@ impl Wallet {
             answer_record_end: None,
             finality_witnesses: BTreeMap::new(),
             executed_sources: BTreeSet::new(),
+            reserve: ReserveSettings::default(),
         }
     }
 

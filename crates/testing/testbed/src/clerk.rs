@@ -10,11 +10,12 @@ use cowbridge_ledger::{LogState, PostingKind};
 use cowbridge_node::{Disks, Replica};
 use cowbridge_office::{
     AccountKeys, AccountReader, Balances, ChargerLifecycle, Destinations, DutyKind, DutyOutcome, LedgerDuty, Office,
-    OfficeContact, OutstandingReceipts, ReceiptWait, Replacements, ValidatorPlanner, list_duties, split_amount,
+    OfficeContact, OfficeError, OutstandingReceipts, ReceiptWait, RecordRecovery, Replacements, ReserveRequests,
+    ValidatorPlanner, list_duties, split_amount,
 };
-use cowbridge_phone::{Phone, PlugIn};
+use cowbridge_phone::{Phone, PlugIn, ReservePlan};
 use cowbridge_placement::{PastSession, Traffic};
-use cowbridge_protocol::{ChargerId, DriverId, GrantValue, PublicKey, TopUpRequest, WalletUpdate};
+use cowbridge_protocol::{ChargerId, DriverId, GrantValue, PublicKey, RESERVE, TopUpRequest, WalletUpdate};
 use cowbridge_scenario::{FaultKind, Scenario};
 use cowbridge_storage::MemoryDisk;
 
@@ -158,12 +159,40 @@ impl OfficeClerk {
         let directory = self.office.get_node().get_replica().get_directory();
         let driver = self.office.get_registry()?.find_driver(&request.key);
         let redirect_part = |&(charger, amount_wh): &(ChargerId, u32)| match (driver, directory.get_charger(charger)) {
-            (Some(driver), None) if self.has_restore => {
+            (Some(driver), None) if self.has_restore && charger != RESERVE => {
                 split_amount(amount_wh, &Destinations::new(&self.office).choose_destinations(driver, charger))
             }
             _ => vec![(charger, amount_wh)],
         };
         Ok(TopUpRequest { parts_wh: request.parts_wh.iter().flat_map(redirect_part).collect(), ..request.clone() })
+    }
+
+    /// Answers a wallet that is online, after granting what its `plan` asks of its reserve. Returns `None` if its key is
+    /// not a current one. Like the member API, it answers also if it cannot grant anything now.
+    pub fn answer_wallet(
+        &mut self,
+        request: &TopUpRequest,
+        plan: Option<&ReservePlan>,
+        time: i64,
+    ) -> anyhow::Result<Option<WalletUpdate>> {
+        RecordRecovery::new(&mut self.office).receive_request(request, time)?;
+        if self.office.get_registry()?.find_driver(&request.key).is_none() {
+            return Ok(None);
+        }
+        // Recalls and repayments make chargers write entries, for which the rest of the drain may be too short.
+        if let Some(plan) = plan.filter(|_| time <= self.last_sale_time && !self.treasurer.is_restoring(time)) {
+            match ReserveRequests::new(&mut self.office).grant_request(request, plan, time) {
+                Ok(_)
+                | Err(
+                    OfficeError::OnHold(_)
+                    | OfficeError::Recovering { .. }
+                    | OfficeError::LedgerIncomplete { .. }
+                    | OfficeError::TooManyReserveGrants { .. },
+                ) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(Some(AccountReader::new(&self.office).build_update(request.key, request.last_record)?))
     }
 
     pub fn replace_phone(&mut self, driver: u32, key: PublicKey, time: i64) -> anyhow::Result<Option<WalletUpdate>> {

@@ -1,7 +1,7 @@
 //! A driver in a replay: their phone, and what they do with it.
 
 use cowbridge_audit::{self as audit, Metrics};
-use cowbridge_phone::{CacheLimits, Phone, PlugIn};
+use cowbridge_phone::{CacheLimits, Phone, PlugIn, ReservePlan};
 use cowbridge_protocol::{Receipt, ReceiptTerms, TopUpRequest, WalletUpdate};
 use cowbridge_scenario::{Contact, Fault, FaultKind, OnlineContact, TripPlan};
 use cowbridge_storage::Disk;
@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::radio::run_garbled_contact;
 use crate::tamper::Garbler;
 use crate::{Radio, World};
+
+type OnlineOffice<'a> = dyn FnMut(&TopUpRequest, Option<&ReservePlan>) -> anyhow::Result<Option<WalletUpdate>> + 'a;
 
 pub struct Driver {
     index: u32,
@@ -146,6 +148,27 @@ impl Driver {
         row.is_cut = !exchange.outcome.is_synced;
         metrics.add("contacts.incomplete", row.is_cut.into());
         Ok(row)
+    }
+
+    /// Does what the app does before it relays: it fetches the account, and then draws on the reserve. `office` returns
+    /// its answer to a request with or without a plan, if there is one. A cloned wallet starts from its backup.
+    pub fn sync_account(&mut self, time: i64, metrics: &mut Metrics, office: &mut OnlineOffice) -> anyhow::Result<()> {
+        let is_cloning = self.has_fault(&FaultKind::CloneWallet, time);
+        let Some(phone) = self.phone.as_mut().filter(|phone| phone.get_driver().is_some()) else { return Ok(()) };
+        if let Some(backup) = self.state.backup.as_ref().filter(|_| is_cloning) {
+            phone.restore_wallet(backup)?;
+        }
+        let Some(update) = office(&phone.build_request(Vec::new()), None)? else { return Ok(()) };
+        phone.apply_update(&update)?;
+        phone.record_online_contact(time)?;
+        if let Some(plan) = phone.plan_reserve(time)
+            && let Some(update) = office(&phone.build_request(Vec::new()), Some(&plan))?
+        {
+            phone.apply_update(&update)?;
+            let parts_wh = update.grants.iter().flat_map(|slip| &slip.parts_wh);
+            metrics.add("online.reserve_granted_wh", parts_wh.map(|&(_, part_wh)| u64::from(part_wh)).sum());
+        }
+        Ok(())
     }
 
     /// Like the member API, this takes only enrolled wallets. Its counters start with `online.`.

@@ -231,6 +231,11 @@ impl Simulation<'_> {
             }
             EventKind::OnlineContact(index) => {
                 let contact = &scenario.online_contacts[index];
+                self.drivers[contact.driver as usize].lock().sync_account(
+                    time,
+                    &mut self.online_metrics.lock(),
+                    &mut |request, plan| self.clerk.lock().answer_wallet(request, plan, time),
+                )?;
                 host_office_contact(&mut self.clerk.lock().office, time, |radio| {
                     self.drivers[contact.driver as usize].lock().contact_office(
                         contact,

@@ -80,9 +80,14 @@ impl Treasurer {
         }
     }
 
+    /// Returns whether the office has been restored, and the treasurer has not resumed yet.
+    pub fn is_restoring(&self, time: i64) -> bool {
+        self.restores.iter().any(|fault| fault.is_active_at(time))
+    }
+
     /// Ends a repeated hold that is due. Returns whether the office is on hold after that.
     pub fn review_hold(&mut self, office: &mut Office, time: i64) -> anyhow::Result<bool> {
-        let is_restored = self.restores.iter().any(|fault| fault.is_active_at(time));
+        let is_restored = self.is_restoring(time);
         let has_resumed = !is_restored && self.restores.iter().any(|fault| fault.time <= time);
         if !has_resumed || office.find_hold(false).is_none() {
             self.repeated_hold_start_time = None;

@@ -4,8 +4,10 @@ use std::io::{IsTerminal, stderr, stdin};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use cowbridge_office::ReserveGrant;
 use cowbridge_office_service::accounts::{Answer, Block, CloseAccount, Collect, EnrollDriver, ReplacePhone, TopUp};
 use cowbridge_office_service::reports::GetMember;
+use cowbridge_office_service::reserves::GrantReserve;
 use cowbridge_runtime::{FileFormat, RequestFile};
 use cowbridge_treasury::DEFAULT_WAITING_DAYS;
 use serde_json::json;
@@ -42,6 +44,14 @@ pub enum Command {
         /// The payment's unique reference. Repeating it credits nothing and writes the answer again
         #[arg(long)]
         reference: String,
+    },
+    /// Grant credit from a driver's reserve to the chargers that their wallet names, once
+    GrantReserve {
+        /// The file written by `phone reserve request`
+        request: PathBuf,
+        /// Where to write the answer for `phone reserve apply`
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
     },
     /// Move an account to a new phone, which revokes the old one and unblocks the account
     ReplacePhone {
@@ -103,6 +113,16 @@ fn describe_exposure(credit_wh: i64) -> String {
     )
 }
 
+fn describe_reserve_grant(grant: &ReserveGrant) -> String {
+    if grant.is_outdated {
+        return "Granted nothing: the driver has a later grant than this request knows of, which the answer brings"
+            .into();
+    }
+    let [granted, recalled] = [&grant.parts_wh, &grant.recalls_wh]
+        .map(|parts_wh| format_kwh(parts_wh.iter().map(|&(_, part_wh)| u64::from(part_wh)).sum::<u64>()));
+    format!("Granted {granted} from the reserve, and recalled {recalled} into it")
+}
+
 pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
     Ok(match command {
         Command::Collect { files: PhoneFiles { request, output }, member, name } => {
@@ -129,6 +149,10 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
             let (verb, driver) = (if summary.is_repeated { "Already credited" } else { "Credited" }, summary.driver);
             let text = format!("{verb} {} to driver {driver}; wrote {}", format_kwh(amount_wh), output.display());
             Output::new(&summary, text)
+        }
+        Command::GrantReserve { request, output } => {
+            let grant = write_answer(client.call(GrantReserve { request: FileFormat::read(&request)? })?, &output)?;
+            Output::new(&grant, format!("{}; wrote {}", describe_reserve_grant(&grant), output.display()))
         }
         Command::ReplacePhone { account: MemberArgument { member }, files: PhoneFiles { request, output } } => {
             let answer = client.call(ReplacePhone { member, request: RequestFile::read(&request)? })?;

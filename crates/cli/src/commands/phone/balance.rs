@@ -66,7 +66,7 @@ pub fn print_balance(phone: &Phone, time: i64) {
         println!("In transit: {amount} to {name}, expected by {}{note}", format_time(transit.arrival_time));
     }
     if balance.reserve_wh > 0 {
-        println!("Reserve: {} at the office, to repay advances", format_kwh(balance.reserve_wh));
+        println!("Reserve: {} at the office, for any charger and for advances", format_kwh(balance.reserve_wh));
     }
     for debt in &balance.debts {
         println!(

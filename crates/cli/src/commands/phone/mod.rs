@@ -5,6 +5,7 @@ mod directory;
 mod plan;
 mod plug_in;
 mod receipts;
+mod reserve;
 mod session;
 mod top_up;
 mod usual_chargers;
@@ -39,6 +40,9 @@ enum Command {
     Receipts(receipts::Arguments),
     /// Move credit to a charger for an intended stop, or list or cancel such plans
     Plan(plan::Arguments),
+    /// Send credit from the reserve at the office to planned stops and usual chargers
+    #[command(subcommand)]
+    Reserve(reserve::Command),
     /// Show or change the chargers where the driver usually charges. Credit follows a change
     UsualChargers(usual_chargers::Arguments),
     /// Write the wallet, with its secret key, to a file
@@ -56,6 +60,7 @@ pub fn run_command(Arguments { directory, command }: Arguments) -> anyhow::Resul
         Command::Balance(arguments) => balance::run_command(&directory, arguments),
         Command::Receipts(arguments) => receipts::run_command(&directory, arguments),
         Command::Plan(arguments) => plan::run_command(&directory, arguments),
+        Command::Reserve(command) => reserve::run_command(&directory, command),
         Command::UsualChargers(arguments) => usual_chargers::run_command(&directory, arguments),
         Command::Backup(arguments) => wallet::back_up_wallet(&directory, arguments),
         Command::Restore(arguments) => wallet::restore_wallet(&directory, arguments),

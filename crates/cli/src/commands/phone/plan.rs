@@ -130,6 +130,10 @@ fn format_outlook(phone: &Phone, plan: &PlannedStop) -> Result<String, String> {
         }
         PlanOutlook::Unfunded { shortfall_wh } => explain(format!("the wallet lacks {}", format_kwh(shortfall_wh))),
         PlanOutlook::Contested => explain("another phone with this key keeps moving the credit elsewhere".into()),
+        PlanOutlook::AtOffice => Ok(format!(
+            "the office sends {} to {name} at the next `phone reserve request`",
+            format_kwh(plan.reserve_wh)
+        )),
         PlanOutlook::Blocked => Err(format!("{name} is out of use or is owed an advance; no credit moves")),
     }
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use cowbridge_protocol::WalletUpdate;
+use cowbridge_protocol::{RESERVE, WalletUpdate};
 use cowbridge_runtime::{FileFormat, RequestFile, get_unix_time};
 
 use super::balance::print_balance;
@@ -56,7 +56,8 @@ fn write_request(directory: &PhoneDirectory, arguments: RequestArguments) -> any
     request.write_output(&arguments.output)?;
     println!("Wrote {}, which asks for {}:", arguments.output.display(), format_kwh(arguments.amount_wh));
     for &(charger, amount_wh) in &request.top_up.parts_wh {
-        println!("  {} at {}", format_kwh(amount_wh), phone.get_directory().format_charger(charger));
+        let name = if charger == RESERVE { "the office".into() } else { phone.get_directory().format_charger(charger) };
+        println!("  {} at {name}", format_kwh(amount_wh));
     }
     if arguments.charger.is_none() && !phone.knows_usual_chargers() {
         println!("The wallet knows none of your chargers yet. `phone usual-chargers` gives a better split.");
@@ -64,7 +65,7 @@ fn write_request(directory: &PhoneDirectory, arguments: RequestArguments) -> any
     Ok(())
 }
 
-fn apply_answer(directory: &PhoneDirectory, path: &Path) -> anyhow::Result<()> {
+pub fn apply_answer(directory: &PhoneDirectory, path: &Path) -> anyhow::Result<()> {
     let (mut phone, time) = (directory.open_phone()?, get_unix_time());
     let update = WalletUpdate::read(path)?;
     phone.apply_update(&update).with_context(|| format!("cannot apply {}", path.display()))?;

@@ -219,6 +219,9 @@ fn render_holdings(history: &MemberHistory) -> Markup {
             );
             render_table(["Charger", ">Credit"], rows, "No charger holds credit.")
         }))
+        @if let Some(activity) = history.activity.as_ref().filter(|activity| activity.reserve_wh > 0) {
+            p { "At the office: " (format_kwh(i64::from(activity.reserve_wh))) ", which the member's app sends to any charger." }
+        }
         p.note { "The office learns of sessions and moves a few days late, so the member's phone is more current." }
     }
 }

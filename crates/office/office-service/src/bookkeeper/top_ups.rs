@@ -1,7 +1,7 @@
 //! Turns payments into grants: the treasury lists what is due, the office signs, and the treasury books the record.
 
 use cowbridge_office::{Destinations, OfficeError, split_amount};
-use cowbridge_protocol::{ChargerId, DriverId, MAX_GRANT_PART_COUNT, TopUpRequest, merge_parts};
+use cowbridge_protocol::{ChargerId, DriverId, MAX_GRANT_PART_COUNT, RESERVE, TopUpRequest, merge_parts};
 use cowbridge_treasury::{
     Deliveries, Grants, HeldPayments, Members, Payment, Payments, Result, ReturnedGrants, TreasuryError,
     compute_match_key,
@@ -154,8 +154,10 @@ impl<'a> TopUps<'a> {
         let redirect_part = |&(charger, part_wh): &(ChargerId, u32)| {
             (Destinations::new(&self.books.office).redirect_credit(charger), part_wh)
         };
-        let mut parts_wh = Vec::from_iter(request.parts_wh.iter().map(redirect_part));
-        if parts_wh != request.parts_wh && parts_wh.iter().try_fold(0, |sum, part| part.1.checked_add(sum)).is_some() {
+        let mut requested_wh = request.parts_wh.clone();
+        let reserve_parts_wh = Vec::from_iter(requested_wh.extract_if(.., |part| part.0 == RESERVE && part.1 > 0));
+        let mut parts_wh = Vec::from_iter(requested_wh.iter().map(redirect_part));
+        if parts_wh != requested_wh && parts_wh.iter().try_fold(0, |sum, part| part.1.checked_add(sum)).is_some() {
             parts_wh = merge_parts(parts_wh);
         }
         parts_wh.retain(|&(charger, part_wh)| {
@@ -167,6 +169,7 @@ impl<'a> TopUps<'a> {
         if parts_wh.iter().any(is_installed) {
             parts_wh.retain(is_installed);
         }
+        parts_wh.extend(reserve_parts_wh);
         match parts_wh.len() {
             0 => Err(TreasuryError::NoUsableCharger),
             1..=MAX_GRANT_PART_COUNT => Ok(parts_wh),

@@ -34,6 +34,7 @@ mod random_histories;
 mod recovery;
 mod recovery_codes;
 mod repeated_restores;
+mod reserves;
 mod restored_files;
 mod retirements;
 mod reused_references;

@@ -137,6 +137,10 @@ impl<'a> Grants<'a> {
             // The next refresh books it together with the write-off that it replaces.
             return Ok(());
         }
+        // Such a grant only records that the driver's wallet is online.
+        if issued.kind == GrantKind::Settlement && amount_wh == 0 {
+            return Ok(());
+        }
         if reference_hash.is_none() {
             // It moves credit between chargers, at the price at which that was bought.
             let reference = format!("record {record}");

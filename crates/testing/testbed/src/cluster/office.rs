@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use cowbridge_audit as audit;
 use cowbridge_node::provision_identity;
+use cowbridge_phone::ReservePlan;
 use cowbridge_protocol::{DriverId, PublicKey, TopUpRequest, WalletUpdate};
 use cowbridge_scenario::Scenario;
 use cowbridge_storage::FileDisk;
@@ -21,6 +22,7 @@ use crate::{OfficeClerk, World};
 pub(super) enum OfficeRequest {
     TopUp { driver: u32, request: TopUpRequest, topup_index: usize, time: i64 },
     ReplacePhone { driver: u32, key: PublicKey, time: i64 },
+    SyncAccount { request: TopUpRequest, plan: Option<ReservePlan>, time: i64 },
 }
 
 /// What the clerk has added to its lists, which only the journal keeps across a restart.
@@ -89,7 +91,10 @@ impl JournaledOffice {
     }
 
     pub fn handle_request(&mut self, request: &OfficeRequest) -> anyhow::Result<Option<WalletUpdate>> {
-        self.journal.commit(&Entry::OfficeBegun(request.clone()))?;
+        // The clerk's lists have nothing of such a request, and the wallet makes a new one at its next contact.
+        if !matches!(request, OfficeRequest::SyncAccount { .. }) {
+            self.journal.commit(&Entry::OfficeBegun(request.clone()))?;
+        }
         match *request {
             OfficeRequest::TopUp { driver, ref request, topup_index, time } => {
                 let update = self.clerk.top_up(driver, request, topup_index, time)?;
@@ -98,6 +103,9 @@ impl JournaledOffice {
                 }
                 self.journal_change(Some(topup_index));
                 Ok(Some(update))
+            }
+            OfficeRequest::SyncAccount { ref request, ref plan, time } => {
+                self.clerk.answer_wallet(request, plan.as_ref(), time)
             }
             OfficeRequest::ReplacePhone { driver, key, time } => {
                 self.use_clerk(|clerk| clerk.replace_phone(driver, key, time))

@@ -22,7 +22,7 @@ use super::host::Input;
 use super::journal::{Entry, FinalState, Journal, get_unix_time_ms, read_entries};
 use super::layout::FIRST_HOST;
 use super::machine::{Machine, Supervisor};
-use super::office::JournaledOffice;
+use super::office::{JournaledOffice, OfficeRequest};
 use super::phones::{HostedDriver, PendingRequest};
 use super::samples::Samples;
 use super::sequencer::Task;
@@ -296,6 +296,11 @@ impl<'a> Parties<'a> {
         match kind {
             EventKind::TripPlan(index) => hosted.driver.plan_stop(&self.share.plans[&index])?,
             EventKind::OnlineContact(index) => {
+                hosted.driver.sync_account(time, metrics, &mut |request, plan| {
+                    let request = OfficeRequest::SyncAccount { request: request.clone(), plan: plan.cloned(), time };
+                    let call_office = |address| self.connector.call(address, &Request::Office(request)).ok();
+                    Ok(office_address.and_then(call_office).flatten())
+                })?;
                 let connect = |address| self.connector.connect(address, &Request::OnlineContact { time }).ok();
                 if let Some(mut radio) = office_address.and_then(connect).map(FramedRadio) {
                     hosted.driver.contact_office(&self.share.online_contacts[&index], &mut radio, metrics)?;
