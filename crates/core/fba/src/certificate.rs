@@ -46,6 +46,11 @@ impl Federation {
         self.get_echo_rule().is_none_or(|rule| rule.is_required_by(self.get_own_set()))
     }
 
+    /// Returns whether the certificate threshold suffices for this node. Otherwise it needs a whole quorum.
+    pub fn has_short_certificates(&self) -> bool {
+        self.has_fast_quorums() && self.get_echo_rule().is_some()
+    }
+
     /// Returns whether the signers of a checkpoint are a whole quorum or, for a node that has fast quorums under an echo
     /// rule, reach the certificate threshold.
     pub fn is_certificate(&self, has_signed: impl Fn(NodeIndex) -> bool) -> bool {

@@ -3,7 +3,7 @@
 //!
 //! Everything that a [`Node`] signs, reports or acts on is in its rollback guard first. See `docs/architecture.md`.
 //!
-//! A node has seven parts. Each keeps its fields private, and uses only the parts above it.
+//! A node has eight parts. Each keeps its fields private, and uses only the parts above it.
 //!
 //! | Part | Holds |
 //! | --- | --- |
@@ -11,6 +11,7 @@
 //! | `store` | The rollback guard, the journal and the snapshot |
 //! | `evidence` | Convictions and unmatched receipts |
 //! | `consensus` | Each valley's committee, other branches, and the own statements |
+//! | `checkpoints` | Each valley's certificate, and the proposals that collect signatures |
 //! | `gossip` | When updates arrived, and what phones have taken |
 //! | `monitor` | At the office: how long entries have waited for finality, and for whom |
 //! | `releases` | The pieces of published release files |

@@ -177,30 +177,30 @@ impl Certificate {
     /// Returns whether enough validators have signed for a node with the planned set and the fast path, or `None` if
     /// the public records do not name that set. A phone can tell no more; a node judges by its own quorum set.
     pub fn reaches_planned_threshold(&self, directory: &Directory) -> Option<bool> {
-        let (validators, threshold) = directory.find_planned_signers(&self.checkpoint)?;
+        let (validators, threshold) = directory.find_planned_signers(&self.checkpoint.valley, self.checkpoint.plan)?;
         Some(validators.iter().filter(|&&validator| self.has_signer(validator)).count() >= threshold)
     }
 }
 
 impl Directory {
-    /// Returns the echo rule of the plan of `checkpoint`, if that is a plan of its valley.
-    pub fn find_checkpoint_rule(&self, checkpoint: &Checkpoint) -> Option<&EchoRule> {
+    /// Returns the echo rule of `plan`, if that is a plan of `valley`.
+    pub fn find_valley_rule(&self, valley: &str, plan: PlanId) -> Option<&EchoRule> {
         let plans = self.get_plans();
-        match checkpoint.plan {
-            PlanId::Founding => plans.find_founding_rule(&checkpoint.valley).map(Arc::as_ref),
+        match plan {
+            PlanId::Founding => plans.find_founding_rule(valley).map(Arc::as_ref),
             PlanId::Published(number) => {
-                plans.find_plan(checkpoint.plan).filter(|plan| plan.valley == checkpoint.valley)?;
+                plans.find_plan(plan).filter(|plan| plan.valley == valley)?;
                 plans.find_echo_rule(number).map(Arc::as_ref)
             }
         }
     }
 
-    /// Returns the validators of the plan of `checkpoint`, and the fewest of them that any node takes as a certificate.
-    pub fn find_planned_signers(&self, checkpoint: &Checkpoint) -> Option<(&[ChargerId], usize)> {
-        if let Some(rule) = self.find_checkpoint_rule(checkpoint) {
+    /// Returns the validators of `plan` for `valley`, and the fewest of them that any node takes as a certificate.
+    pub fn find_planned_signers(&self, valley: &str, plan: PlanId) -> Option<(&[ChargerId], usize)> {
+        if let Some(rule) = self.find_valley_rule(valley, plan) {
             return Some((&rule.get_planned_set().validators, rule.get_certificate_threshold()));
         }
-        let plan = self.get_plans().find_plan(checkpoint.plan).filter(|plan| plan.valley == checkpoint.valley)?;
+        let plan = self.get_plans().find_plan(plan).filter(|plan| plan.valley == valley)?;
         Some((&plan.validators, plan.threshold as usize))
     }
 }

@@ -3,7 +3,7 @@
 use cowbridge_fba::{CertifiedPrefix, PlanId};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::require_range;
+use crate::codec::{encode, require_range};
 use crate::{ChargerId, DecodeError, Hash, MAX_CHARGER_COUNT, Roster, Signable};
 
 /// Two checkpoints with their hashes fit into one proof. A larger valley has no checkpoints.
@@ -90,6 +90,22 @@ impl Checkpoint {
             entry_count: self.heads.iter().map(|head| u64::from(head.prefix.length)).sum(),
             commitment_count: self.commitments.len() as u8,
         }
+    }
+
+    /// Returns the one of `validators` that proposes for `valley` in `round`: that with the greatest hash. Nodes whose
+    /// sets differ in a few members thus agree in most rounds.
+    pub fn select_proposer(
+        valley: &str,
+        round: u32,
+        validators: impl IntoIterator<Item = ChargerId>,
+    ) -> Option<ChargerId> {
+        let key = blake3::derive_key("cowbridge proposer v1", &encode(&(valley, round)));
+        validators.into_iter().max_by_key(|validator| *blake3::keyed_hash(&key, &validator.0.to_le_bytes()).as_bytes())
+    }
+
+    /// Returns whether its round is that of its proposer, among `validators`.
+    pub fn is_scheduled(&self, validators: impl IntoIterator<Item = ChargerId>) -> bool {
+        Self::select_proposer(&self.valley, self.round, validators) == Some(self.proposer)
     }
 
     /// Returns the index of `log` in `heads`.

@@ -31,7 +31,10 @@ impl Offence {
         match evidence {
             Evidence::Proof(Proof::Conflict { shorter, longer, .. })
             | Evidence::Accusation(Accusation::DoubleVote { shorter, longer }) => match (&**shorter, &**longer) {
-                (&Attestation::Statement { log, side: Side::Accepted, .. }, _) => Self::DoubleAccept { log },
+                (
+                    &(Attestation::Statement { log, side: Side::Accepted, .. } | Attestation::Checkpoint { log, .. }),
+                    _,
+                ) => Self::DoubleAccept { log },
                 (
                     &(Attestation::Statement { log, .. }
                     | Attestation::ImpliedVote { log, .. }

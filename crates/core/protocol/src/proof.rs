@@ -1,13 +1,15 @@
 //! Evidence of misbehaviour. None of it can be built against an honest charger.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Reader, decode, encode};
 use crate::segment::hash_entry;
 use crate::stream_item::read_items;
 use crate::{
-    ChargerId, Claim, Directory, Hash, Head, LedgerFormat, LedgerKey, LedgerKeys, Receipt, ReceiptCommitment, Segment,
-    SegmentWriter, Side, Signed, Statement, Stream, VerifyError,
+    ChargerId, Checkpoint, CheckpointSignature, Claim, Directory, Hash, Head, LedgerFormat, LedgerKey, LedgerKeys,
+    Receipt, ReceiptCommitment, Segment, SegmentWriter, Side, Signable, Signed, Statement, Stream, VerifyError,
 };
 
 /// What a message leaves for an encoded [`Proof`]. A larger one could convict at one charger, and reach no other.
@@ -53,6 +55,14 @@ pub enum Attestation {
         log: ChargerId,
         /// The hashes under the digest of the accepts.
         opening: Vec<Hash>,
+    },
+    /// A signature of a checkpoint, which counts as an accept of each head. It needs format 4.
+    Checkpoint {
+        checkpoint: Arc<Checkpoint>,
+        /// Those of all its heads.
+        hashes: Vec<Hash>,
+        signature: CheckpointSignature,
+        log: ChargerId,
     },
 }
 
@@ -120,6 +130,19 @@ impl Attestation {
                     statement.open_claim(*log, Side::Accepted, opening).filter(|_| statement.implies_echo(*log));
                 let claim = claim.ok_or(VerifyError::Unfounded("the statement implies no such echo"))?;
                 Ok((statement.signer, Role::Voter(Side::Echoed, None), *log, claim))
+            }
+            &Self::Checkpoint {
+                ref checkpoint,
+                ref hashes,
+                signature: CheckpointSignature { signer, signature },
+                log,
+            } => {
+                let is_valid = directory.is_signed_by(signer, &**checkpoint, &signature)?;
+                is_valid.then_some(()).ok_or(VerifyError::Signature(Checkpoint::DOMAIN))?;
+                let is_opened = Checkpoint::digest_hashes(hashes) == checkpoint.heads_digest;
+                let hash = checkpoint.find_head_index(log).and_then(|index| hashes.get(index)).filter(|_| is_opened);
+                let &hash = hash.ok_or(VerifyError::Unfounded("the checkpoint has no such head"))?;
+                Ok((signer, Role::Voter(Side::Accepted, None), log, Claim { length: checkpoint.get_length(log), hash }))
             }
         }
     }
@@ -267,10 +290,12 @@ pub enum Evidence {
 impl Evidence {
     /// Returns the oldest format whose releases can decode this evidence.
     pub fn get_required_format(&self) -> LedgerFormat {
-        let is_implied_echo = |attestation: &Attestation| matches!(attestation, Attestation::ImpliedEcho { .. });
+        let is_of_format_4 = |attestation: &Attestation| {
+            matches!(attestation, Attestation::ImpliedEcho { .. } | Attestation::Checkpoint { .. })
+        };
         match self {
             Self::Proof(Proof::Conflict { shorter, longer, .. })
-                if is_implied_echo(shorter) || is_implied_echo(longer) =>
+                if is_of_format_4(shorter) || is_of_format_4(longer) =>
             {
                 LedgerFormat::VERSION_4
             }

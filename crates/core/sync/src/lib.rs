@@ -15,6 +15,7 @@
 mod account;
 mod branch;
 mod charger_set;
+mod checkpoints;
 mod evidence;
 mod history;
 mod key_pages;
@@ -40,6 +41,10 @@ pub use account::{
 };
 pub use branch::{MAX_BRANCH_BLOCK_COUNT, MAX_REQUESTED_HEAD_COUNT, RequestedHead, trace_branch};
 pub use charger_set::ChargerSet;
+pub use checkpoints::{
+    CheckpointCache, CheckpointId, CheckpointPosition, CheckpointQueue, CheckpointSubject, CheckpointUpdate,
+    HeldCheckpoint, ReceivedCheckpoint, ValleyCheckpoints,
+};
 pub use evidence::{AccusationClass, EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT};
 pub use history::{
     MAX_SHORTFALL_LOG_COUNT, MAX_SHORTFALL_RUN_COUNT, RecordRanges, RecordRequest, Shortfall, compute_public_digest,

@@ -9,8 +9,8 @@ use cowbridge_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountQuery, AccountReport, Customer, EvidencePosition, Item, KeyDelivery, KeyPosition, Offer, OrderResult,
-    Payment, RecordRequest, Refusal, ReleaseInventory, Salt, Shortfall, WireSummary,
+    AccountQuery, AccountReport, CheckpointPosition, CheckpointUpdate, Customer, EvidencePosition, Item, KeyDelivery,
+    KeyPosition, Offer, OrderResult, Payment, RecordRequest, Refusal, ReleaseInventory, Salt, Shortfall, WireSummary,
 };
 
 pub const MAX_RECEIPT_QUERY_COUNT: usize = 32;
@@ -103,6 +103,9 @@ pub enum Message {
     Stops(Vec<u32>),
     /// From a phone, in place of the `Shortfall` of a [busy](crate::Summary::is_busy) charger.
     TransientShortfall(Shortfall),
+    /// Precedes the summary of a charger that writes format 4, and then that of the phone, unless it would be empty.
+    CheckpointPositions(Vec<CheckpointPosition>),
+    Checkpoint(CheckpointUpdate),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -153,6 +156,7 @@ impl Message {
             | Self::TransientShortfall(_)
             | Self::RecordRequest(_) => Item::Summary,
             Self::Statement(_) | Self::CodedStatement(_) => Item::Statements,
+            Self::CheckpointPositions(_) | Self::Checkpoint(_) => Item::Checkpoints,
             Self::Records(_) | Self::KeyDelivery(_) => Item::Records,
             Self::Segments(_) | Self::ReissuedSegments(_) => Item::Segments,
             Self::ReleaseInventory(_) | Self::ReleasePiece(_) => Item::Releases,

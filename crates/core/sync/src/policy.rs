@@ -39,6 +39,8 @@ pub struct Limits {
     pub relayed_key_pages: Share,
     /// A phone's report of a shortfall, and its request for further records.
     pub history_requests: Share,
+    /// Certificates and proposals. More of them follow the entries, if bytes are left.
+    pub checkpoints: Share,
     /// One log, until all others have had their turn.
     pub log: Share,
 }
@@ -50,6 +52,7 @@ pub const LIMITS: Limits = Limits {
     key_pages: Share::new(1, 3),
     relayed_key_pages: Share::new(1, 512),
     history_requests: Share::new(1, 16),
+    checkpoints: Share::new(1, 64),
     log: Share::new(1, 8),
 };
 

@@ -9,7 +9,7 @@ use cowbridge_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::positions::{LogPosition, decode_logs, decode_statements, encode_logs, encode_statements};
-use crate::{KeyPosition, MAX_REQUESTED_HEAD_COUNT, RequestedHead, StatementPosition};
+use crate::{CheckpointPosition, KeyPosition, MAX_REQUESTED_HEAD_COUNT, RequestedHead, StatementPosition};
 
 pub type RecordSet = rangemap::RangeSet<RecordNumber>;
 
@@ -109,6 +109,8 @@ pub struct Summary {
     pub needed_records: RecordSet,
     /// It travels in a message of its own, because it exceeds the limit of the extensions.
     pub keys: Vec<KeyPosition>,
+    /// Likewise. `None` if the peer has not sent that message.
+    pub checkpoints: Option<Vec<CheckpointPosition>>,
     pub extensions: Extensions,
 }
 
@@ -256,6 +258,7 @@ impl Summary {
             needs: wire.needs,
             needed_records: decode_runs(&wire.needed_records)?,
             keys: Vec::new(),
+            checkpoints: None,
         })
     }
 }

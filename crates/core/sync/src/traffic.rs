@@ -11,10 +11,11 @@ pub enum Item {
     Records,
     Segments,
     Releases,
+    Checkpoints,
 }
 
 impl Item {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Link,
         Self::Sale,
         Self::Evidence,
@@ -23,10 +24,12 @@ impl Item {
         Self::Records,
         Self::Segments,
         Self::Releases,
+        Self::Checkpoints,
     ];
 
     pub fn get_name(self) -> &'static str {
-        ["link", "sale", "evidence", "summary", "statements", "records", "segments", "releases"][self as usize]
+        ["link", "sale", "evidence", "summary", "statements", "records", "segments", "releases", "checkpoints"]
+            [self as usize]
     }
 }
 

@@ -2,8 +2,8 @@
 
 use cowbridge_protocol::{ChargerId, Receipt, ReceiptTerms, StatementBatch};
 use cowbridge_sync::{
-    ContactError, KeyPosition, Link, MAX_RECEIPT_QUERY_COUNT, Message, Peer, ReceiptStatus, Salt, Shortfall, Summary,
-    check_invalid_signature_count, tolerate_unknown_charger,
+    CheckpointPosition, ContactError, KeyPosition, Link, MAX_RECEIPT_QUERY_COUNT, Message, Peer, ReceiptStatus, Salt,
+    Shortfall, Summary, check_invalid_signature_count, tolerate_unknown_charger,
 };
 
 use serde_bytes::ByteBuf;
@@ -35,6 +35,7 @@ pub(crate) struct PhoneGossip {
     claimed_receipts: Vec<Receipt>,
     /// See [`Summary::keys`].
     peer_keys: Vec<KeyPosition>,
+    peer_checkpoints: Option<Vec<CheckpointPosition>>,
     peer_shortfall: Shortfall,
     /// The lists of segments that have come ahead of a receipt.
     receipted_lists: Vec<ByteBuf>,
@@ -55,6 +56,7 @@ impl PhoneGossip {
             disputed_receipts: Vec::new(),
             claimed_receipts: Vec::new(),
             peer_keys: Vec::new(),
+            peer_checkpoints: None,
             peer_shortfall: Shortfall::default(),
             receipted_lists: Vec::new(),
             unverified_statements: StatementBatch::default(),
@@ -121,12 +123,17 @@ impl PhoneGossip {
         match (self.phase, message) {
             (Phase::Summary, Message::ReceiptStatuses(statuses)) => self.handle_statuses(phone, &statuses)?,
             (Phase::Summary, Message::KeyPositions(keys)) => self.peer_keys = KeyPosition::check_limits(keys)?,
+            (Phase::Summary, Message::CheckpointPositions(positions)) => self.peer_checkpoints = Some(positions),
             (Phase::Summary, Message::Shortfall(shortfall)) => self.peer_shortfall = shortfall.check_limits()?,
             (Phase::Summary, Message::Summary(wire)) => {
                 phone.finish_loading_relay()?;
                 phone.apply_finality_claims(self.charger, &mut self.claimed_receipts)?;
                 let summary = Summary::decode(*wire, None)?.retain_known_signers(&phone.region.directory);
-                let summary = Summary { keys: std::mem::take(&mut self.peer_keys), ..summary };
+                let summary = Summary {
+                    keys: std::mem::take(&mut self.peer_keys),
+                    checkpoints: self.peer_checkpoints.take(),
+                    ..summary
+                };
                 phone.record_installations(|charger| summary.get_log(charger).end > 0)?;
                 phone.restore_receipted_entries(&summary, time)?;
                 let mut receipts = std::mem::take(&mut self.disputed_receipts);
@@ -160,6 +167,9 @@ impl PhoneGossip {
             }
             (Phase::Download, Message::Records(runs)) => {
                 self.invalid_signature_count += phone.receive_record_runs(runs)?
+            }
+            (Phase::Download, Message::Checkpoint(update)) => {
+                self.invalid_signature_count += usize::from(phone.receive_checkpoint(update, &self.salt, time).is_err())
             }
             (Phase::Download, Message::KeyDelivery(delivery)) => phone.receive_key_delivery(delivery)?,
             (Phase::Download, Message::ReleaseInventory(inventory)) => {

@@ -5,6 +5,7 @@ mod account_view;
 mod allocation;
 mod backup;
 mod balance;
+mod checkpoint_relay;
 mod conflicts;
 mod contact;
 mod download;

@@ -8,6 +8,7 @@ use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Directory, RecordNumber, Segme
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, KeyPageCache, RequestedHead, StatementCache, Summary};
 
 use crate::Phone;
+use crate::checkpoint_relay::CheckpointRelay;
 use crate::evidence_cache::EvidenceCache;
 use crate::record_cache::RecordCache;
 use crate::relay_store::RelayStore;
@@ -62,6 +63,7 @@ pub(crate) struct Relay {
     pub records: RecordCache,
     pub key_pages: KeyPageCache,
     pub statements: StatementCache,
+    pub checkpoints: CheckpointRelay,
     pub evidence: EvidenceCache,
     pub releases: ReleaseCache,
     pub visits: Visits,

@@ -96,6 +96,7 @@ impl Relay {
             self.records.find_newest_suffix(&missing, policy.deferred_records.scale_bytes(window_bytes));
         let oldest = missing.iter().cloned().flatten().take_while(|&number| number < deferred_start);
         sender.send_records(oldest, read_record, &mut records, sender.allot_bytes(policy.records));
+        let mut checkpoints = self.checkpoints.begin_exchange(&mut sender, directory, recipient, time);
         let mut positions = summary.statements.clone();
         positions.retain(|position| position.interest_age_hours == 0 || !is_bandwidth_limited);
         let flight = self.statements.plan_flight(&positions, salt, window_bytes);
@@ -132,6 +133,9 @@ impl Relay {
         self.send_pieces(&mut sender, &unfinished, usize::MAX, summary, &mut lengths);
 
         sender.send_evidence(&mut evidence, usize::MAX);
+        let holds_entries = |log: ChargerId, length| lengths.get(log.to_index()).is_some_and(|&held| length <= held);
+        let budget_bytes = sender.allot_bytes(Share::HALF);
+        checkpoints.send_checkpoints(&mut sender, budget_bytes, true, holds_entries);
         let mut send_rest = |sender: &mut Sender| {
             self.send_requested_branches(sender, &summary.requested_heads, Share::ALL);
             statements.send_rest(sender);

@@ -2,6 +2,7 @@
 //! the targets in `fuzz/` use it; no product code does. Its functions panic on any error that a test does not expect.
 
 mod branch;
+mod certificates;
 mod cooperative;
 mod founding;
 pub mod fuzzing;
@@ -13,6 +14,7 @@ mod seeds;
 mod statements;
 
 pub use branch::Branch;
+pub use certificates::ROUND_S;
 pub use cooperative::{
     Cooperative, Exchange, complete_contact, complete_office_contact, open_empty_office, run_contact,
     run_prepared_contact,

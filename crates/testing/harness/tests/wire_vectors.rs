@@ -5,13 +5,14 @@ use std::fmt::Debug;
 
 use std::sync::Arc;
 
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::{CertifiedPrefix, PlanId, QuorumSet};
 use cowbridge_phone::{PortableFile, RequestFile, RosterFile};
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::*;
 use cowbridge_sync::{
-    Customer, KeyDelivery, LinkBinding, LogPosition, Message, MissingPieces, Offer, Payment, Peer, RecordRanges,
-    RecordRequest, RecordSet, Refusal, ReleaseInventory, Shortfall, Summary, pack_records,
+    CheckpointPosition, CheckpointSubject, CheckpointUpdate, Customer, HeldCheckpoint, KeyDelivery, LinkBinding,
+    LogPosition, Message, MissingPieces, Offer, Payment, Peer, RecordRanges, RecordRequest, RecordSet, Refusal,
+    ReleaseInventory, Salt, Shortfall, Summary, pack_records,
 };
 use serde_json::{Value, json};
 
@@ -271,7 +272,36 @@ fn build_vectors() -> Vec<Value> {
     vectors.add_message("transient shortfall", Message::TransientShortfall(shortfall));
     let request = RecordRequest { optional_records: records, public_records: Some(RecordRanges::default()) };
     vectors.add_vector("message: record request", &request, encode(&Message::RecordRequest(request.clone())));
+    add_checkpoint_vectors(&mut vectors, &directory, &charger_key, entry_hash);
     vectors.0
+}
+
+fn add_checkpoint_vectors(vectors: &mut Vectors, directory: &Directory, charger_key: &SecretKey, entry_hash: Hash) {
+    let (log, salt) = (ChargerId(0), Salt([5; 16]));
+    let checkpoint = Arc::new(Checkpoint {
+        valley: "north".into(),
+        plan: PlanId::Founding,
+        round: 2,
+        proposer: log,
+        heads: vec![CheckpointHead { log, prefix: CertifiedPrefix { length: 1, next_plan: PlanId::Published(3) } }],
+        heads_digest: Checkpoint::digest_hashes(&[entry_hash]),
+        commitments: vec![Commitment { tag: CommitmentTag(9), parameters: vec![7], hash: [8; 32] }],
+    });
+    let mut certificate = Certificate::new(checkpoint.clone(), directory);
+    certificate.attach_hashes(&[Some(entry_hash)], directory, |_, _| None);
+    certificate.sign(log, charger_key, directory);
+    let WireCertificate { hashes, signatures, .. } = certificate.to_wire(|_, _| true);
+    let position = CheckpointPosition {
+        rank: Some(checkpoint.compute_rank()),
+        held: vec![HeldCheckpoint::new(&certificate, &salt)],
+        ..CheckpointPosition::new_empty(log)
+    };
+    let update = CheckpointUpdate { subject: CheckpointSubject::New(checkpoint), is_whole: true, hashes, signatures };
+    vectors.add_message("checkpoint of the segment above, signed by charger 0", Message::Checkpoint(update));
+    let name = "positions that list it, for a salt of 16 times the byte 5";
+    vectors.add_message(name, Message::CheckpointPositions(vec![position]));
+    let proposer = Checkpoint::select_proposer("north", 2, ChargerId::range(0..100));
+    vectors.add_vector("proposer of a round", "valley north, round 2, validators 0 to 99", encode(&proposer.unwrap()));
 }
 
 #[test]

@@ -35,6 +35,7 @@ fn verify_proof(proof: &Proof, directory: &Directory) -> anyhow::Result<(Charger
     let describe = |attestation: &Attestation| match attestation {
         Attestation::Head(_) => "signed head",
         Attestation::Receipt(_) => "receipt",
+        Attestation::Checkpoint { .. } => "checkpoint",
         Attestation::Statement { .. } | Attestation::ImpliedVote { .. } | Attestation::ImpliedEcho { .. } => {
             "statement"
         }

@@ -1,7 +1,129 @@
-//! Certified checkpoints. See `journal/certificates.md`.
+//! Certified checkpoints: proposing, signing, assembling and relaying them, and taking their heads as final. See
+//! `journal/certificates.md`.
 
 mod commitments;
+mod conflicts;
+mod exchange;
+mod heads;
+mod rounds;
 mod signer;
+mod storage;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cowbridge_fba::{Federation, PlanId, Succession};
+use cowbridge_protocol::{Certificate, ChargerId, Checkpoint, Hash, ValleyIndex};
+use cowbridge_storage::{Disk, StorageError};
+use cowbridge_sync::CheckpointCache;
 
 pub use self::signer::Verdict;
 pub(crate) use self::signer::{check_checkpoint, draft_checkpoint};
+#[cfg(feature = "tamper")]
+pub(crate) use self::storage::CERTIFICATE_GUARD_FILE;
+use self::storage::HeadStorage;
+use crate::consensus::{Committee, Consensus};
+use crate::evidence::EvidenceStore;
+use crate::store::Store;
+use crate::{Identity, Replica};
+
+/// What the node remembers of one valley besides its checkpoints. None of it is stored, and no safety rule reads it.
+#[derive(Default)]
+struct ValleyProgress {
+    /// The first round in which the node may still propose.
+    next_round: Option<u32>,
+    /// The recent rounds of which it has taken a proposal on its proposer's word alone.
+    taken_rounds: BTreeSet<u32>,
+    /// The held checkpoints that it never signs.
+    refused_digests: Vec<Hash>,
+    /// The round in which the certificate last changed, or else the first one since the start.
+    change_round: Option<u32>,
+    /// The last round in which a visitor collected a whole quorum.
+    quorum_round: Option<u32>,
+}
+
+pub(crate) struct Checkpoints {
+    cache: CheckpointCache,
+    progress: BTreeMap<ValleyIndex, ValleyProgress>,
+    /// The whole certificates since the last commit, with their hashes.
+    new_certificates: Vec<(ValleyIndex, Certificate)>,
+    /// The valleys whose certificate has heads that wait for a record.
+    unmerged_valleys: BTreeSet<ValleyIndex>,
+    storage: HeadStorage,
+}
+
+/// Borrows the parts that checkpoints read or change.
+pub(crate) struct Certifier<'a> {
+    pub identity: &'a Identity,
+    pub replica: &'a mut Replica,
+    pub store: &'a mut Store,
+    pub evidence: &'a mut EvidenceStore,
+    pub consensus: &'a Consensus,
+    pub checkpoints: &'a mut Checkpoints,
+    /// By the node's clock, as its visitors have corrected it.
+    pub round: u32,
+}
+
+impl Checkpoints {
+    pub fn open(secure_disk: &dyn Disk, replica: &mut Replica, identity: &Identity) -> Result<Self, StorageError> {
+        Ok(Self {
+            cache: CheckpointCache::default(),
+            progress: BTreeMap::new(),
+            new_certificates: Vec::new(),
+            unmerged_valleys: BTreeSet::new(),
+            storage: HeadStorage::open(secure_disk, replica, identity)?,
+        })
+    }
+
+    pub fn get_cache(&self) -> &CheckpointCache {
+        &self.cache
+    }
+
+    fn get_progress(&mut self, valley: ValleyIndex) -> &mut ValleyProgress {
+        self.progress.entry(valley).or_default()
+    }
+}
+
+impl<'a> Certifier<'a> {
+    fn get_committee(&self, valley: ValleyIndex) -> &'a Committee {
+        &self.consensus.list_committees()[usize::from(valley)]
+    }
+
+    fn get_succession(&self, valley: ValleyIndex) -> &'a Succession {
+        self.get_committee(valley).get_succession()
+    }
+
+    /// Returns the node's view of the validators of `checkpoint`, if their signatures count.
+    fn find_federation(&self, valley: ValleyIndex, checkpoint: &Checkpoint) -> Option<&'a Federation> {
+        let plan = self.get_succession(valley).find_plan(checkpoint.plan).filter(|plan| plan.is_open)?;
+        let is_current = checkpoint.plan >= self.checkpoints.storage.get_first_plan(&checkpoint.valley);
+        (is_current && !self.store.has_lost_closure(&checkpoint.valley, self.replica)).then_some(&plan.federation)
+    }
+
+    /// Returns the chargers that take turns to propose under `plan`, whose validators are `federation`.
+    fn list_proposers(&self, valley: &str, plan: PlanId, federation: &Federation) -> Vec<ChargerId> {
+        let planned = self.replica.get_directory().find_planned_signers(valley, plan);
+        planned.map_or_else(|| federation.get_own_set().collect_nodes().into_iter().collect(), |(ids, _)| ids.to_vec())
+    }
+
+    /// Returns whether the node may take the heads of `certificate` as final.
+    fn is_whole(&self, valley: ValleyIndex, certificate: &Certificate) -> bool {
+        let federation = self.find_federation(valley, certificate.get_checkpoint());
+        certificate.get_hashes().is_some()
+            && federation.is_some_and(|federation| federation.is_certificate(|id| certificate.has_signer(id)))
+    }
+
+    /// Keeps `certificate` for relay: as the valley's if it is whole, and otherwise as a proposal.
+    fn keep_certificate(&mut self, valley: ValleyIndex, certificate: Certificate) {
+        let (is_whole, held) = (self.is_whole(valley, &certificate), self.checkpoints.cache.get_valley_mut(valley));
+        let is_known = held.get_certificate().is_some_and(|held| held.get_digest() == certificate.get_digest());
+        if is_whole && !is_known {
+            self.checkpoints.new_certificates.push((valley, certificate.clone()));
+        }
+        if is_whole && certificate.get_checkpoint().compute_rank() > held.get_rank() {
+            held.replace_certificate(certificate, self.round);
+            self.checkpoints.get_progress(valley).change_round = Some(self.round);
+        } else {
+            held.insert_proposal(certificate, self.replica.get_directory());
+        }
+    }
+}

@@ -1,7 +1,9 @@
 //! What a node may put its signature to.
 
 use cowbridge_fba::{CertifiedPrefix, PlanId, Succession};
-use cowbridge_protocol::{ChargerId, Checkpoint, CheckpointHead, Hash, MAX_CHECKPOINT_LOG_COUNT, ValleyIndex};
+use cowbridge_protocol::{
+    ChargerId, Checkpoint, CheckpointHead, CheckpointRank, Hash, MAX_CHECKPOINT_LOG_COUNT, ValleyIndex,
+};
 
 use super::commitments::{check_commitment, propose_commitments};
 use crate::Replica;
@@ -25,12 +27,14 @@ fn collect_hashes(heads: &[CheckpointHead], replica: &Replica) -> Option<Vec<Has
     heads.iter().map(|head| replica.get_hash(head.log, head.prefix.length)).collect()
 }
 
-/// Returns a checkpoint of all that the node may sign of `valley` under the newest plan of `succession`.
+/// Returns a checkpoint of all that the node may sign of `valley` under the newest plan of `succession`, if
+/// that outranks `certified_rank`.
 pub(crate) fn draft_checkpoint(
     valley: ValleyIndex,
     succession: &Succession,
     (round, proposer): (u32, ChargerId),
     replica: &Replica,
+    certified_rank: CheckpointRank,
 ) -> Option<Checkpoint> {
     let (valley, plan) = (replica.get_directory().get_valleys().get_valley(valley), succession.get_newest().plan);
     let describe_log = |&log: &ChargerId| {
@@ -43,7 +47,9 @@ pub(crate) fn draft_checkpoint(
     let heads_digest = Checkpoint::digest_hashes(&collect_hashes(&heads, replica)?);
     let checkpoint =
         Checkpoint { valley: valley.name.clone(), plan, round, proposer, heads, heads_digest, commitments: Vec::new() };
-    Some(Checkpoint { commitments: propose_commitments(&checkpoint, replica), ..checkpoint })
+    (checkpoint.compute_rank() >= CheckpointRank { commitment_count: 0, ..certified_rank }).then_some(())?;
+    let checkpoint = Checkpoint { commitments: propose_commitments(&checkpoint, replica), ..checkpoint };
+    (checkpoint.compute_rank() > certified_rank).then_some(checkpoint)
 }
 
 /// Compares `checkpoint` with what the node has finalized of `valley`, whose plans are `succession`.

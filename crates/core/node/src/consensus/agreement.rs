@@ -84,7 +84,8 @@ impl Round<'_> {
     /// Returns whether any log of the batch has a longer final or applied prefix than before.
     fn tally_batch(&mut self, batch: &Batch) -> bool {
         let old_applied_lengths = self.replica.collect_lanes(batch.valley, batch.index, Log::get_applied);
-        let (old_lengths, old_final_lengths) = (self.collect_own_lengths(batch), self.collect_final_lengths(batch));
+        let old_final_lengths = self.replica.collect_lanes(batch.valley, batch.index, Log::get_finalized);
+        let old_lengths = self.collect_own_lengths(batch);
         self.prepare_ballots(batch);
         self.apply_echo_rule(batch);
         // Opening a node writes nothing, so it must not conclude more than the guard holds.
@@ -96,7 +97,7 @@ impl Round<'_> {
             batch.logs.iter().for_each(|&id| self.replica.get_log(id).assert_invariants());
         }
         self.mark_changed_claims(batch, &old_lengths);
-        let final_lengths = self.collect_final_lengths(batch);
+        let final_lengths = self.replica.collect_lanes(batch.valley, batch.index, Log::get_finalized);
         assert!(
             !exceeds_anywhere(&old_final_lengths, &final_lengths),
             "logs={:?}: final_lengths={final_lengths:?} reverse old_final_lengths={old_final_lengths:?}",
@@ -111,6 +112,7 @@ impl Round<'_> {
         for &id in batch.logs {
             self.recover_ballot(id);
             self.update_standing(id);
+            self.replica.reach_certified_heads(id, self.identity);
         }
     }
 
@@ -118,12 +120,12 @@ impl Round<'_> {
     fn apply_echo_rule(&mut self, batch: &Batch) {
         for &id in batch.logs {
             self.check_and_echo(id, 0);
-            self.replica.decode_ahead(id, 0);
+            self.replica.decode_ahead(id, self.replica.get_log(id).get_certified());
         }
     }
 
     fn has_pending_entries(&self, batch: &Batch) -> bool {
-        self.replica.collect_lanes(batch.valley, batch.index, Log::get_held) != self.collect_final_lengths(batch)
+        self.replica.collect_lanes(batch.valley, batch.index, Log::get_held) != self.collect_confirmed_lengths(batch)
     }
 
     /// Votes, ratifies and accepts. The claims of others can unlock entries to echo, and that echo can complete a quorum,
@@ -159,8 +161,8 @@ impl Round<'_> {
         lengths
     }
 
-    fn collect_final_lengths(&self, batch: &Batch) -> Lanes {
-        self.replica.collect_lanes(batch.valley, batch.index, Log::get_finalized)
+    fn collect_confirmed_lengths(&self, batch: &Batch) -> Lanes {
+        self.replica.collect_lanes(batch.valley, batch.index, Log::get_confirmed)
     }
 
     /// Returns whether the node applies the rule of `side` in `valley`. Votes and ratifications matter only to others:
@@ -175,7 +177,7 @@ impl Round<'_> {
     /// Returns a function that gives what a member has backed of the followed branches beyond their final lengths.
     fn read_backed_lengths(&self, batch: &Batch) -> impl Fn(ChargerId, Side) -> Lanes {
         let committee = &self.consensus.committees.list_committees()[usize::from(batch.valley)];
-        let (own_lengths, floors) = (self.collect_own_lengths(batch), self.collect_final_lengths(batch));
+        let (own_lengths, floors) = (self.collect_own_lengths(batch), self.collect_confirmed_lengths(batch));
         move |id, side| {
             keep_lengths_above(
                 &committee.get_backed_lengths(id, side, batch.index, &own_lengths[side as usize]),
@@ -190,7 +192,7 @@ impl Round<'_> {
 
     pub(super) fn find_justified_lengths(&self, side: Side, batch: &Batch) -> Lanes {
         let (terms, floors) =
-            (self.replica.collect_terms(batch.valley, batch.index), self.collect_final_lengths(batch));
+            (self.replica.collect_terms(batch.valley, batch.index), self.collect_confirmed_lengths(batch));
         self.get_succession(batch).find_justified_lengths(side, &terms, &floors, self.read_backed_lengths(batch))
     }
 
@@ -240,7 +242,8 @@ impl Round<'_> {
     }
 
     fn apply_finality_rule(&mut self, batch: &Batch) {
-        if self.replica.collect_lanes(batch.valley, batch.index, Log::get_accepted) != self.collect_final_lengths(batch)
+        if self.replica.collect_lanes(batch.valley, batch.index, Log::get_accepted)
+            != self.collect_confirmed_lengths(batch)
         {
             let terms = self.replica.collect_terms(batch.valley, batch.index);
             let lengths = self.get_succession(batch).find_final_lengths(&terms, self.read_backed_lengths(batch));
@@ -262,18 +265,18 @@ impl Round<'_> {
     }
 
     fn finalize_log(&mut self, id: ChargerId, quorum_length: u32) {
-        let old_length = self.replica.get_log(id).get_finalized();
+        let old_length = self.replica.get_log(id).get_confirmed();
         BallotEditor::new(self.replica, id).finalize_prefix(quorum_length);
         let log = self.replica.get_log(id);
         // A final switch entry starts the voting in its term.
-        if log.list_plan_switches().iter().any(|switch| (old_length + 1..=log.get_finalized()).contains(&switch.length))
+        if log.list_plan_switches().iter().any(|switch| (old_length + 1..=log.get_confirmed()).contains(&switch.length))
         {
             self.replica.mark_dirty(id);
         }
     }
 
     fn find_vote_limit(&self, id: ChargerId) -> u32 {
-        let (terms, final_length) = (self.replica.get_terms(id), self.replica.get_final_length(id));
+        let (terms, final_length) = (self.replica.get_terms(id), self.replica.get_log(id).get_confirmed());
         self.consensus
             .find_succession(id, self.replica)
             .map_or(0, |succession| succession.find_vote_limit(terms, final_length))
@@ -288,7 +291,8 @@ impl Round<'_> {
         has_grown
     }
 
-    /// Returns the length below which the node needs no authorizations, because it has signed or backed the entries.
+    /// Returns the length below which the node needs no authorizations, because it has signed or backed the entries,
+    /// or they are certified.
     fn find_trusted_length(&self, id: ChargerId) -> u32 {
         let log = self.replica.get_log(id);
         let own_length = self
@@ -297,7 +301,7 @@ impl Round<'_> {
             .filter(|&own_log| own_log == id)
             .and_then(|id| self.store.get_own_trusted_length(id, self.replica));
         let backed_lengths = Side::ALL.map(|side| log.get_length(side));
-        backed_lengths.into_iter().chain(own_length).fold(0, u32::max)
+        backed_lengths.into_iter().chain(own_length).fold(log.get_certified(), u32::max)
     }
 
     fn echo_checked_entries(&mut self, id: ChargerId) {

@@ -267,7 +267,8 @@ impl Committee {
             let ids = &replica.get_directory().get_valleys().get_valley(self.valley).logs;
             for (batch, ids) in ids.chunks(LANE_COUNT).enumerate() {
                 let is_handed_over = |&(&id, length): &(_, u32)| {
-                    length.min(replica.get_final_length(id)) >= replica.get_terms(id).limit_accepts(last_plan, u32::MAX)
+                    length.min(replica.get_log(id).get_confirmed())
+                        >= replica.get_terms(id).limit_accepts(last_plan, u32::MAX)
                 };
                 let lengths = self.find_claimed_quorum_lengths(federation, batch, replica);
                 logs.extend(ids.iter().zip(lengths).filter(is_handed_over).map(|(id, _)| id));
@@ -316,7 +317,7 @@ impl Committee {
                 u32::max,
             ),
         };
-        let floors = replica.collect_lanes(self.valley, batch, Log::get_finalized);
+        let floors = replica.collect_lanes(self.valley, batch, Log::get_confirmed);
         let get_claimed = |id, side| keep_lengths_above(&get_claimed(id, side), &floors);
         let mut lengths = [Lanes::default(); Side::COUNT];
         for plan in self.get_succession().split_plans().1 {

@@ -10,6 +10,7 @@ use cowbridge_protocol::{
 
 use super::Round;
 use super::fork::{Branch, ForeignClaim, Fork, Trace, splice_branch};
+use crate::Replica;
 
 /// A statement, and the side and the branch of its claim. An accept stands for the echo that it implies.
 type Witness<'a> = (&'a Arc<Statement>, Side, &'a Branch);
@@ -90,7 +91,7 @@ impl Round<'_> {
         };
         Some(Conflict {
             attestations: [attest(witnesses[0])?, attest(witnesses[1])?],
-            path: self.build_path(id, longer, shorter.length),
+            path: build_path(self.replica, id, longer, shorter.length),
             blocks: longer.segments.clone(),
         })
     }
@@ -108,24 +109,29 @@ impl Round<'_> {
             return Some(Attestation::Statement { statement: bytes, log, side, opening });
         }
         let echoed = Branch::from_followed_prefix(statement.get_length(log, binding_side));
-        let path = self.build_path(log, &echoed, statement.get_length(log, side))?;
+        let path = build_path(self.replica, log, &echoed, statement.get_length(log, side))?;
         Some(Attestation::ImpliedVote { statement: bytes, log, opening, path })
     }
+}
 
-    /// Returns the path from `start` to the end of `branch`, unless it is too long for a proof.
-    fn build_path(&self, id: ChargerId, branch: &Branch, mut start: u32) -> Option<Path> {
-        let (chain, _) = splice_branch(self.replica, id, branch);
-        // Blocks that are not final may be in the archive.
-        let read_segment = |sequence| self.replica.read_branch_segment(id, &chain, sequence);
-        let start_hash = *read_segment(start.checked_sub(1)?)?.get_hash(start)?;
-        let mut path = Path { start_hash, operations: Vec::new() };
-        while start < branch.length {
-            let segment = read_segment(start)?;
-            let end = segment.get_end().min(branch.length);
-            path.operations.extend(segment.get_operations(start, end));
-            (path.operations.len() <= MAX_PROOF_BYTES).then_some(())?;
-            start = end;
-        }
-        Some(path)
+/// Returns the path from `start` to the end of `branch`, unless it is too long for a proof.
+fn build_path(replica: &Replica, id: ChargerId, branch: &Branch, mut start: u32) -> Option<Path> {
+    let (chain, _) = splice_branch(replica, id, branch);
+    // Blocks that are not final may be in the archive.
+    let read_segment = |sequence| replica.read_branch_segment(id, &chain, sequence);
+    let start_hash = *read_segment(start.checked_sub(1)?)?.get_hash(start)?;
+    let mut path = Path { start_hash, operations: Vec::new() };
+    while start < branch.length {
+        let segment = read_segment(start)?;
+        let end = segment.get_end().min(branch.length);
+        path.operations.extend(segment.get_operations(start, end));
+        (path.operations.len() <= MAX_PROOF_BYTES).then_some(())?;
+        start = end;
     }
+    Some(path)
+}
+
+/// Returns the path along `lengths` of the followed branch, unless it is too long for a proof.
+pub(crate) fn build_followed_path(replica: &Replica, id: ChargerId, lengths: std::ops::Range<u32>) -> Option<Path> {
+    build_path(replica, id, &Branch::from_followed_prefix(lengths.end), lengths.start)
 }

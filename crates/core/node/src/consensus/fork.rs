@@ -116,7 +116,9 @@ impl Round<'_> {
             .forks
             .keys()
             .filter(|&&id| self.replica.get_directory().get_valleys().find_valley(id) == Some(valley));
-        for id in BTreeSet::from_iter(foreign_claims.keys().chain(forked).copied()) {
+        let logs = self.replica.get_directory().get_valleys().get_valley(valley).logs.iter();
+        let off_certified_branch = logs.filter(|&&id| self.replica.find_foreign_certified_claim(id).is_some());
+        for id in BTreeSet::from_iter(foreign_claims.keys().chain(forked).chain(off_certified_branch).copied()) {
             // A busy honest log is listed singly too, and is often merely ahead of the replica.
             let log = self.replica.get_log(id);
             let mut claims = foreign_claims.remove(&id).unwrap_or_default();
@@ -132,8 +134,9 @@ impl Round<'_> {
     fn resolve_fork(&mut self, id: ChargerId, fork: &mut Fork, claims: Vec<ForeignClaim>) {
         let floor = self.replica.get_log(id).get_floor();
         let (mut used_heads, mut traces) = (HashSet::new(), BTreeMap::new());
-        for claim in claims.iter().map(|foreign| foreign.claim).chain(fork.witnesses.values().map(|witness| witness.0))
-        {
+        let certified_claim = self.replica.find_foreign_certified_claim(id);
+        let witnessed_claims = fork.witnesses.values().map(|witness| witness.0);
+        for claim in claims.iter().map(|foreign| foreign.claim).chain(witnessed_claims).chain(certified_claim) {
             traces.entry(claim).or_insert_with(|| trace_claim(self.replica, id, fork, claim, &mut used_heads));
         }
         let own_branches = self.trace_detached_claims(id, fork, &mut used_heads);
@@ -148,6 +151,9 @@ impl Round<'_> {
                 }
                 Trace::Dead => {}
             }
+        }
+        if let Some(&Trace::Incomplete(claim)) = certified_claim.map(|claim| &traces[&claim]) {
+            fork.requested.insert((std::cmp::Reverse(Side::Accepted), RequestedHead { log: id, claim, floor }));
         }
         self.find_double_votes(id, fork, &claims, &traces);
         for (&(member, side), branch) in &backed_branches {
@@ -165,8 +171,8 @@ impl Round<'_> {
         }
     }
 
-    /// Follows `branch` if it extends the followed one, is the one in the guard, or passes the accept rule. Otherwise
-    /// backs it as far as the other rules allow. Returns whether anything changed.
+    /// Follows `branch` if it extends the followed one, is certified, is the one in the guard, or passes the accept
+    /// rule. Otherwise backs it as far as the other rules allow. Returns whether anything changed.
     fn try_branch(&mut self, id: ChargerId, fork: &mut Fork, branch: &Branch, backed: &BackedBranches) -> bool {
         let log = self.replica.get_log(id);
         let (held, common_length) = (log.get_held(), branch.common_length);
@@ -179,6 +185,13 @@ impl Round<'_> {
             return self.replica.get_held_length(id) > held;
         }
         let log = self.replica.get_log(id);
+        if common_length < log.get_certified() {
+            return false;
+        }
+        let certified_claim = self.replica.find_foreign_certified_claim(id);
+        if certified_claim.is_some_and(|claim| branch.get_own_hash(claim.length) == Some(&claim.hash)) {
+            return self.switch_to_certified_branch(id, fork, branch);
+        }
         if let Some(expected) = log.get_detached_claim(Side::Accepted) {
             let hash = branch
                 .get_own_hash(log.get_ballot().get_accepted())
@@ -190,6 +203,26 @@ impl Round<'_> {
         (log.get_ballot().can_switch_branch(common_length, length)
             && self.switch_branch(id, fork, branch, Some(length)))
             || [Side::Voted, Side::Ratified].into_iter().any(|side| self.back_branch(id, side, fork, branch, backed))
+    }
+
+    /// The ballot keeps its claims on the branch that the node leaves.
+    fn switch_to_certified_branch(&mut self, id: ChargerId, fork: &mut Fork, branch: &Branch) -> bool {
+        let log = self.replica.get_log(id);
+        if branch.common_length < log.get_accepted() {
+            tracing::error!(
+                log = id.0,
+                fork = branch.common_length,
+                "a certificate conflicts with the accepted prefix"
+            );
+            return false;
+        }
+        let sides = Side::TENTATIVE.into_iter().filter(|&side| log.get_length(side) > branch.common_length);
+        let fingerprints = sides.map(|side| {
+            Some((side, self.identity.compute_fingerprint(&self.replica.get_hash(id, log.get_length(side))?)))
+        });
+        let Some(fingerprints) = fingerprints.collect::<Option<Vec<_>>>() else { return false };
+        BallotEditor::new(self.replica, id).detach_claims(fingerprints);
+        self.switch_branch(id, fork, branch, None)
     }
 
     /// Returns how much of `branch` the node may back on `side`.
@@ -206,7 +239,7 @@ impl Round<'_> {
         };
         let terms = [self.get_common_terms(id, branch)];
         let [length] =
-            committee.get_succession().find_justified_lengths(side, &terms, &[log.get_finalized()], get_length);
+            committee.get_succession().find_justified_lengths(side, &terms, &[log.get_confirmed()], get_length);
         // A node that checks nothing accepts only what is final without its accept.
         match log.get_accounts() {
             Some(_) => length,
@@ -264,7 +297,7 @@ impl Round<'_> {
     }
 
     /// Replays the log along `branch`. With an `acceptable_length`, the switch happens only if entries beyond the fork
-    /// are valid, and accepts them; without one, the ballot already names this branch.
+    /// are valid, and accepts them; without one, the ballot or a certificate names this branch.
     fn switch_branch(
         &mut self,
         id: ChargerId,

@@ -30,6 +30,7 @@ use cowbridge_sync::{RequestedHead, Salt, StatementCache, StatementPosition};
 
 pub(crate) use self::committee::Committee;
 use self::committees::Committees;
+pub(crate) use self::double_vote::build_followed_path;
 use self::fork::Fork;
 pub use self::last_votes::LastClaims;
 pub use self::plan_status::PlanStatus;

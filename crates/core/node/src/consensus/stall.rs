@@ -146,7 +146,7 @@ impl Round<'_> {
     /// Returns a function that gives what a member has backed, or 0 for a non-core one. An accept counts as a vote too.
     fn read_core_lengths(&self, committee: &Committee, batch: usize, side: Side) -> impl Fn(ChargerId) -> Lanes {
         let voted = self.replica.collect_lanes(committee.get_valley(), batch, |log| log.get_length(side));
-        let [accepted, finalized] = [Log::get_accepted, Log::get_finalized]
+        let [accepted, finalized] = [Log::get_accepted, Log::get_confirmed]
             .map(|get_length| self.replica.collect_lanes(committee.get_valley(), batch, get_length));
         move |id| {
             // Claims that the own ballot has passed are not verified, so those count unverified.

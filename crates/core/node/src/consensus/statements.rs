@@ -39,7 +39,7 @@ impl Round<'_> {
             self.replica.get_directory().is_retired(id)
                 && !self.evidence.is_convicted(id)
                 && !self.replica.get_directory().is_contested(id)
-                && (log.get_ballot().get_backed() == log.get_finalized()
+                && (log.get_ballot().get_backed() == log.get_confirmed()
                     || self.replica.get_directory().is_abandoned(id))
         };
         LogClaims {

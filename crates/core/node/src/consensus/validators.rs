@@ -80,7 +80,7 @@ impl Validators {
         let oldest_plan = std::cell::LazyCell::new(|| {
             logs.iter()
                 .filter(|&&log| !is_concluded(log, replica))
-                .map(|&log| replica.get_final_plan(log))
+                .map(|&log| replica.get_confirmed_plan(log))
                 .min()
                 .unwrap_or(PlanId::PENDING)
         });
@@ -184,16 +184,19 @@ fn is_concluded(id: ChargerId, replica: &Replica) -> bool {
     replica.get_voter().is_some()
         && directory.is_retired(id)
         && !directory.is_contested(id)
-        && [log.get_held(), log.get_ballot().get_backed()] == [log.get_finalized(); 2]
+        && [log.get_held(), log.get_ballot().get_backed()] == [log.get_confirmed(); 2]
 }
 
 pub(super) fn has_dropped_plan(id: ChargerId, succession: Option<&Succession>, replica: &Replica) -> bool {
     is_concluded(id, replica)
-        && succession.is_some_and(|succession| replica.get_final_plan(id) < succession.list_plans()[0].plan)
+        && succession.is_some_and(|succession| replica.get_confirmed_plan(id) < succession.list_plans()[0].plan)
 }
 
 fn is_under_plan(log: ChargerId, plan: PlanId, replica: &Replica) -> bool {
-    replica.get_terms(log).list_terms().any(|(other, range)| other == plan && range.end > replica.get_final_length(log))
+    replica
+        .get_terms(log)
+        .list_terms()
+        .any(|(other, range)| other == plan && range.end > replica.get_log(log).get_confirmed())
 }
 
 fn list_followed_plans(valley: ValleyIndex, policy: &QuorumPolicy, replica: &Replica) -> Vec<FollowedPlan> {

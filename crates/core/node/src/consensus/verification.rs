@@ -56,7 +56,7 @@ pub(super) struct Verification<'a> {
 
 impl<'a> Verification<'a> {
     pub fn new(replica: &'a Replica, valley: ValleyIndex, ceilings: &Ceilings, verified: &'a mut LengthTable) -> Self {
-        let [final_lengths, held_lengths] = [Log::get_finalized, |log: &Log| log.get_held()].map(|get_length| {
+        let [final_lengths, held_lengths] = [Log::get_confirmed, |log: &Log| log.get_held()].map(|get_length| {
             Vec::from_iter(
                 (0..replica.count_batches(valley)).map(|batch| replica.collect_lanes(valley, batch, get_length)),
             )

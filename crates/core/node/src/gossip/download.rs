@@ -6,8 +6,8 @@ use cowbridge_ledger::ChainAccess;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DecodeError, Evidence};
 use cowbridge_sync::policy::{DownloadPolicy, LIMITS, SIZES, Share};
 use cowbridge_sync::{
-    KeyPageOrder, LogPosition, Message, Piece, RecordRequest, RecordSet, RequestedHead, Salt, Sender, StatementQueue,
-    Summary, trace_branch,
+    CheckpointQueue, KeyPageOrder, LogPosition, Message, Piece, RecordRequest, RecordSet, RequestedHead, Salt, Sender,
+    StatementQueue, Summary, trace_branch,
 };
 
 use super::Offer;
@@ -76,6 +76,10 @@ impl Offer<'_> {
             .requested_heads
             .iter()
             .for_each(|requested| self.send_requested_branch(&mut sender, requested, floor_bytes));
+        let positions = phone.checkpoints.as_deref().unwrap_or_default();
+        let mut checkpoints = CheckpointQueue::new(self.checkpoints, positions, self.replica.get_directory(), salt);
+        let holds_entries = |log, length| (phone.get_log(log).start + 1..=phone.get_log(log).end).contains(&length);
+        checkpoints.send_checkpoints(&mut sender, LIMITS.checkpoints.scale_bytes(window_bytes), false, holds_entries);
 
         let flight = self.consensus.get_statements().plan_download_flight(&phone.statements, salt, window_bytes, time);
         let (own_cursor, mut next_cursor) = (self.find_own_cursor(phone, window_bytes), None);
@@ -95,6 +99,8 @@ impl Offer<'_> {
         if let Some(share) = policy.further_records {
             self.send_records(&mut sender, phone, &mut records, salt, [share; 2]);
         }
+        let budget_bytes = sender.allot_bytes(Share::HALF);
+        checkpoints.send_checkpoints(&mut sender, budget_bytes, false, holds_entries);
         statements.add_budget(sender.allot_bytes(policy.statements));
         statements.send_budgeted(&mut sender);
         for piece in self.prefetch_pieces(&plan_requested_entries(&inventory, phone, &sent_starts)) {

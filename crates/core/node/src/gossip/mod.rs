@@ -12,7 +12,7 @@ mod summary;
 
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DecodeError, SegmentWriter, Side};
 use cowbridge_storage::StorageError;
-use cowbridge_sync::{Salt, Shortfall, Summary};
+use cowbridge_sync::{CheckpointCache, Salt, Shortfall, Summary};
 
 use self::arrivals::Arrivals;
 use self::contact_rate::ContactRate;
@@ -45,6 +45,7 @@ pub(crate) struct Offer<'a> {
     pub replica: &'a Replica,
     pub evidence: &'a EvidenceStore,
     pub consensus: &'a Consensus,
+    pub checkpoints: &'a CheckpointCache,
     pub gossip: &'a Gossip,
 }
 

@@ -1,15 +1,36 @@
 //! The methods of [`Node`] for checkpoints and certificates.
 
-use cowbridge_protocol::{Checkpoint, ValleyIndex};
+use cowbridge_protocol::{Checkpoint, CheckpointRank, LedgerFormat, ValleyIndex, VerifyError, WireCertificate};
+use cowbridge_sync::policy::LIMITS;
+use cowbridge_sync::{CheckpointCache, CheckpointUpdate, Link, Message, Salt};
 
-use crate::checkpoints::{check_checkpoint, draft_checkpoint};
+use crate::checkpoints::{Certifier, check_checkpoint, draft_checkpoint};
 use crate::{Node, Verdict};
 
 impl Node {
+    pub(super) fn begin_certification(&mut self, time: i64) -> Certifier<'_> {
+        let round = self.replica.get_directory().get_roster().compute_round(self.estimate_true_time(time));
+        let Self { identity, replica, store, evidence, consensus, checkpoints, .. } = self;
+        Certifier { identity, replica, store, evidence, consensus, checkpoints, round }
+    }
+
+    /// Returns each valley's certificate and proposals.
+    pub fn get_checkpoints(&self) -> &CheckpointCache {
+        self.checkpoints.get_cache()
+    }
+
+    /// Returns whether the planned threshold of signatures certifies `valley` here. Otherwise the node needs a whole
+    /// quorum, and the quorum sets in its members' statements.
+    pub fn has_short_certificates(&self, valley: ValleyIndex) -> bool {
+        let committee = &self.consensus.list_committees()[usize::from(valley)];
+        committee.get_federation().has_short_certificates() && !committee.get_validators().has_refused_plan()
+    }
+
     /// Returns the checkpoint of `valley` that this charger would propose in `round`.
     pub fn draft_checkpoint(&self, valley: ValleyIndex, round: u32) -> Option<Checkpoint> {
         let succession = self.consensus.list_committees()[usize::from(valley)].get_succession();
-        draft_checkpoint(valley, succession, (round, self.replica.get_voter()?), &self.replica)
+        let proposer = self.replica.get_voter()?;
+        draft_checkpoint(valley, succession, (round, proposer), &self.replica, CheckpointRank::default())
     }
 
     /// Returns whether this node may sign `checkpoint`.
@@ -19,5 +40,33 @@ impl Node {
             let succession = self.consensus.list_committees()[usize::from(valley)].get_succession();
             check_checkpoint(checkpoint, valley, succession, &self.replica)
         })
+    }
+
+    /// Takes a checkpoint with any number of signatures. If they are a certificate, of whatever age, the next commit
+    /// takes its heads as final.
+    pub fn receive_certificate(&mut self, wire: WireCertificate, time: i64) -> Result<(), VerifyError> {
+        self.begin_certification(time).receive_certificate(wire)
+    }
+
+    pub(super) fn receive_checkpoint(
+        &mut self,
+        update: CheckpointUpdate,
+        salt: &Salt,
+        time: i64,
+    ) -> Result<(), VerifyError> {
+        let wire = self.get_checkpoints().expand_update(update, self.replica.get_directory(), salt);
+        wire.map_or(Ok(()), |wire| self.receive_certificate(wire, time))
+    }
+
+    /// Without this message, neither end sends checkpoints.
+    pub(super) fn send_checkpoint_positions(&mut self, link: &mut Link, salt: &Salt, time: i64) {
+        let format = LedgerFormat::VERSION_4;
+        if self.replica.get_directory().can_write_format(format) && link.get_wire_version() >= Some(format.0) {
+            let budget_bytes = LIMITS.checkpoints.scale_bytes(link.get_window_bytes());
+            let is_low_traffic = self.gossip.is_low_traffic();
+            let positions = self.begin_certification(time).summarize_checkpoints(salt, is_low_traffic, budget_bytes);
+            // It must not take the bytes of a very short window.
+            link.try_send(&Message::CheckpointPositions(positions), link.count_remaining_bytes() / 8 * 7);
+        }
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use cowbridge_protocol::{Accusation, ChargerId, Evidence, StatementBatch};
 use cowbridge_sync::policy::LIMITS;
 use cowbridge_sync::{
-    ContactError, Greeting, Hello, KeyPosition, Link, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Salt, Sender,
-    Summary, check_invalid_signature_count, tolerate_unknown_charger,
+    CheckpointPosition, ContactError, Greeting, Hello, KeyPosition, Link, LinkBinding, MAX_RECEIPT_QUERY_COUNT,
+    Message, Salt, Sender, Summary, check_invalid_signature_count, tolerate_unknown_charger,
 };
 
 use super::{Durable, Node, Outbox};
@@ -48,6 +48,7 @@ pub struct Contact {
     accusations: Vec<Accusation>,
     /// See [`Summary::keys`].
     phone_keys: Vec<KeyPosition>,
+    phone_checkpoints: Option<Vec<CheckpointPosition>>,
     requested_records: RequestedRecords,
     has_shortfall_report: bool,
     unverified_statements: StatementBatch,
@@ -72,6 +73,7 @@ impl Contact {
             known_convictions: Vec::new(),
             accusations: Vec::new(),
             phone_keys: Vec::new(),
+            phone_checkpoints: None,
             requested_records: RequestedRecords::default(),
             has_shortfall_report: false,
             unverified_statements: StatementBatch::default(),
@@ -222,6 +224,7 @@ impl Contact {
                     let reserved_bytes = self.link.count_remaining_bytes() / 16 * 15;
                     self.link.try_send(&Message::Shortfall(shortfall), reserved_bytes);
                 }
+                node.send_checkpoint_positions(&mut self.link, &self.salt, time);
                 let summary = node.summarize(&self.salt, time);
                 self.known_convictions =
                     summary.convicted.iter().copied().chain(accused.iter().map(|position| position.accused)).collect();
@@ -251,6 +254,12 @@ impl Contact {
             (Phase::Upload(_), Message::RecordRequest(request)) => {
                 self.requested_records = RequestedRecords::decode(&request)?
             }
+            (Phase::Upload(_), Message::CheckpointPositions(positions)) if self.phone_checkpoints.is_none() => {
+                node.begin_certification(time).merge_interest(self.phone_checkpoints.insert(positions));
+            }
+            (Phase::Upload(_), Message::Checkpoint(update)) => {
+                self.invalid_signature_count += usize::from(node.receive_checkpoint(update, &self.salt, time).is_err())
+            }
             (Phase::Upload(_), Message::KeyDelivery(delivery)) => node.receive_key_delivery(delivery, time)?,
             (Phase::Upload(_), Message::Segments(bytes)) => {
                 self.invalid_signature_count += node.receive_segments(&bytes)?
@@ -263,7 +272,8 @@ impl Contact {
                     Summary::decode(*wire, Some(own_summary))?.retain_known_signers(node.replica.get_directory());
                 node.consensus.merge_interest(&summary.statements, &mut node.replica, time);
                 node.gossip.note_taken_entries(&summary, &node.replica);
-                self.phase = Phase::Commit(Summary { keys: std::mem::take(&mut self.phone_keys), ..summary }.into());
+                let (keys, checkpoints) = (std::mem::take(&mut self.phone_keys), self.phone_checkpoints.take());
+                self.phase = Phase::Commit(Summary { keys, checkpoints, ..summary }.into());
                 return Ok(Some(Event::UpdatesReceived));
             }
             (Phase::Releases, Message::ReleasePiece(piece)) => node.receive_release_piece(&piece)?,

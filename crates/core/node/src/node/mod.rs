@@ -1,4 +1,4 @@
-//! [`Node`]: owns the seven parts, and orders the steps that span several of them.
+//! [`Node`]: owns the parts, and orders the steps that span several of them.
 
 mod checkpoints;
 mod contact;
@@ -34,6 +34,7 @@ pub use self::valley_selection::DEFAULT_MAX_APPLIED_LOG_COUNT;
 use self::valley_selection::ValleySelector;
 pub use self::valley_status::{MissingEntryCause, ValleyStatus};
 pub use self::void_requests::{RequestCutoff, VoidRequests};
+use crate::checkpoints::Checkpoints;
 use crate::consensus::{Consensus, Round};
 use crate::evidence::EvidenceStore;
 use crate::gossip::{Gossip, Offer};
@@ -54,6 +55,7 @@ pub struct Node {
     store: Store,
     evidence: EvidenceStore,
     consensus: Consensus,
+    checkpoints: Checkpoints,
     gossip: Gossip,
     monitor: FinalityMonitor,
     releases: ReleaseStore,
@@ -93,6 +95,7 @@ impl Node {
         store.open_revocation_guard(&replica)?;
         let consensus = Consensus::open(policy, &mut replica)?;
         store.restore_ballots(&mut replica);
+        let checkpoints = Checkpoints::open(&*store.secure_disk, &mut replica, &identity)?;
         let (gossip, reporting) = (Gossip::open(&replica)?, Reporting::default());
         let monitor = FinalityMonitor::open(replica.get_data_disk())?;
         let releases = ReleaseStore::open(replica.get_data_disk());
@@ -103,6 +106,7 @@ impl Node {
             store,
             evidence,
             consensus,
+            checkpoints,
             gossip,
             monitor,
             releases,
@@ -122,17 +126,20 @@ impl Node {
         self.store.begin_commit(time)?;
         self.begin_round().repair_damage();
         self.update_valley_states(time);
+        self.begin_certification(time).take_new_certificates();
         let mut round = self.begin_round();
         round.run_voting_rules();
         let scopes = round.list_due_scopes(time);
         self.evidence.drop_matched_receipts(&self.replica);
         self.gossip.record_arrivals(&self.replica, time);
         let permits = self.store.save_ballots(&scopes, &mut self.replica, &self.identity, time)?;
+        self.begin_certification(time).guard_heads()?;
         self.begin_round().update_stall_checkpoint(time)?;
         self.store.write_durably(|_| Ok(self.gossip.overdue.update_and_save(&mut self.replica, time)?))?;
         self.store.write_durably(|_| Ok(self.evidence.save_accusations(self.replica.get_data_disk_mut(), time)?))?;
         self.store.compact_if_due(&mut self.replica, self.evidence.get_convictions(), time)?;
         permits.into_iter().for_each(|permit| self.begin_round().publish_statement(permit, time));
+        self.begin_certification(time).sign_checkpoints();
         if self.identity.peer == Peer::Office {
             self.monitor.record_contact(&self.consensus, &self.replica, &self.evidence, time);
             if self.monitor.is_save_due(time) {
@@ -172,7 +179,7 @@ impl Node {
     }
 
     fn get_offer(&self) -> Offer<'_> {
-        let Self { replica, evidence, consensus, gossip, .. } = self;
-        Offer { replica, evidence, consensus, gossip }
+        let Self { replica, evidence, consensus, checkpoints, gossip, .. } = self;
+        Offer { replica, evidence, consensus, checkpoints: checkpoints.get_cache(), gossip }
     }
 }

@@ -96,6 +96,11 @@ impl Node {
         time - 60 * report.map_or(0, |report| i64::from(report.clock_offset_minutes))
     }
 
+    /// Returns `time` as the visitors' clocks have it.
+    pub(super) fn estimate_true_time(&self, time: i64) -> i64 {
+        time - 60 * self.reporting.current.map_or(0, |report| i64::from(report.clock_offset_minutes))
+    }
+
     /// Returns whether `report` says only what the office assumes of a charger that has not reported.
     fn is_ordinary(&self, report: &ChargerReport) -> bool {
         let active_format = self.replica.get_directory().get_active_format();

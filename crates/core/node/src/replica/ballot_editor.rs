@@ -57,6 +57,16 @@ impl<'a> BallotEditor<'a> {
         self.release_superseded_claims(old_accepted_length);
     }
 
+    /// Stops the log, and detaches the tentative claims in `fingerprints`, whose branch the node leaves for a certified
+    /// one. They stay on record until an accept supersedes them.
+    pub fn detach_claims(self, fingerprints: impl IntoIterator<Item = (Side, Fingerprint)>) {
+        self.log.votes.ballot.stop();
+        for (side, fingerprint) in fingerprints {
+            assert!(side != Side::Accepted, "log={}: the node never leaves the accepted branch", self.id);
+            self.log.votes.detached_claims[side as usize] = Some(fingerprint);
+        }
+    }
+
     #[inline]
     fn release_superseded_claims(self, old_accepted_length: u32) {
         let Self { id, log: Log { content, votes, .. }, directory } = self;

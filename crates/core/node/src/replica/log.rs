@@ -152,9 +152,14 @@ impl Log {
         self.get_length(Side::Accepted)
     }
 
-    /// Returns the length of the prefix that is final, and decoded.
+    /// Returns the length of the prefix that is decoded, and final by votes or by a certificate.
     pub fn get_finalized(&self) -> u32 {
-        self.get_confirmed()
+        self.get_confirmed().max(self.get_certified().min(self.get_decoded()))
+    }
+
+    /// Returns the length of the longest held prefix that a certificate names.
+    pub fn get_certified(&self) -> u32 {
+        self.votes.certified_length
     }
 
     /// Returns the part of the final prefix that the ballot has finalized by votes.
@@ -173,7 +178,9 @@ impl Log {
     }
 
     pub fn is_recovering(&self) -> bool {
-        self.get_finalized() < self.votes.ballot.get_finalized() || self.is_detached(Side::Accepted)
+        self.get_confirmed() < self.votes.ballot.get_finalized()
+            || self.get_finalized() < self.votes.lost_certified_length
+            || self.is_detached(Side::Accepted)
     }
 
     /// Returns the length up to which entries need no authorizations, here or at any voter.
@@ -197,6 +204,6 @@ impl Log {
 
     /// Returns the length below which no other branch can matter.
     pub fn get_floor(&self) -> u32 {
-        self.get_finalized().max(self.entries.get_archived().final_length)
+        self.get_confirmed().max(self.entries.get_archived().final_length)
     }
 }

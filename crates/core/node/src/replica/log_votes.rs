@@ -11,8 +11,12 @@ pub(super) struct LogVotes {
     /// Indexed by side: the ballot's claim, unless it is known to lie on the followed branch. It is *detached* after a
     /// restart until the data matches it, and while the node backs another branch on that side.
     pub detached_claims: [Option<Fingerprint>; Side::COUNT],
-    /// The length that a blocking set claims to have accepted, on whatever branch.
+    /// The length that a blocking set claims to have accepted, or that is certified, on whatever branch.
     pub claimed_accepted_length: u32,
+    /// The longest certified prefix that the followed branch is known to hold. No voting rule reads it.
+    pub certified_length: u32,
+    /// What certificates had made final before the start, or before the entries were lost.
+    pub lost_certified_length: u32,
 }
 
 impl LogVotes {
@@ -34,9 +38,10 @@ impl LogVotes {
         for side in Side::TENTATIVE {
             let is_newly_accepted =
                 |switch: &PlanSwitch| (old_accepted_length + 1..=accepted_length).contains(&switch.length);
-            if !self.is_detached(side) || self.ballot.get_length(side) <= accepted_length {
+            let is_superseded = self.ballot.get_length(side) <= accepted_length;
+            if !self.is_detached(side) || (is_superseded && !self.ballot.is_stopped()) {
                 self.detached_claims[side as usize] = None;
-            } else if list_switches().iter().any(is_newly_accepted) {
+            } else if is_superseded || list_switches().iter().any(is_newly_accepted) {
                 self.release_claim(side);
             }
         }

@@ -59,6 +59,8 @@ use self::archive::Archive;
 pub(crate) use self::archive::Damage;
 pub(crate) use self::archiving::{ArchiveUpdate, ArchivedBlocks, Archiver, encode_chain};
 pub(crate) use self::ballot_editor::BallotEditor;
+use self::certified_heads::CertifiedHeads;
+pub(crate) use self::certified_heads::{CertifiedLog, GuardedHead};
 pub(crate) use self::decoder::DecodingLimit;
 pub(crate) use self::followed_log::FollowedLog;
 pub(crate) use self::keyring::KeyGuard;
@@ -99,6 +101,7 @@ pub struct Replica {
     store_cipher: StoreCipher,
     /// At least one per charger in the directory.
     logs: Vec<Log>,
+    certified_heads: CertifiedHeads,
     records: Records,
     archive: Archive,
     account_budget: AccountBudget,
@@ -124,6 +127,7 @@ impl Replica {
             voter: identity.get_voter(),
             store_cipher: StoreCipher::new(identity),
             logs: Vec::new(),
+            certified_heads: CertifiedHeads::default(),
             records: Records::default(),
             archive: Archive::new(data_disk),
             account_budget: AccountBudget::default(),
@@ -343,6 +347,11 @@ impl Replica {
         self.get_terms(log).find_term(self.get_final_length(log)).0
     }
 
+    /// Like [`Self::get_final_plan`], after the prefix that the ballot has finalized.
+    pub(crate) fn get_confirmed_plan(&self, log: ChargerId) -> PlanId {
+        self.get_terms(log).find_term(self.get_log(log).get_confirmed()).0
+    }
+
     pub(crate) fn collect_terms(&self, valley: ValleyIndex, batch: usize) -> [Terms<'_>; LANE_COUNT] {
         let ids = &self.directory.get_valleys().get_valley(valley).logs[batch * LANE_COUNT..];
         std::array::from_fn(|lane| ids.get(lane).map_or_else(Terms::default, |&id| self.get_terms(id)))
@@ -553,7 +562,9 @@ impl Replica {
         // Phones bring final entries stripped, and the node takes those only below the claimed accepted length.
         let log = &mut self.logs[id];
         let empty_log = Log { content: log.content.create_empty(), ..Log::new(id) };
-        log.votes.claimed_accepted_length = std::mem::replace(log, empty_log).votes.claimed_accepted_length;
+        let old_log = std::mem::replace(log, empty_log);
+        log.votes.claimed_accepted_length = old_log.votes.claimed_accepted_length;
+        log.votes.lost_certified_length = old_log.votes.lost_certified_length.max(old_log.get_finalized());
         self.valley_states.discard_replay(id);
         self.mark_dirty(id);
     }

@@ -169,7 +169,7 @@ impl Store {
 
     /// Returns the secure directory, and the names of its registers.
     #[cfg(feature = "tamper")]
-    pub fn expose_secure_disk(&self) -> (&dyn Disk, [&str; 5]) {
+    pub fn expose_secure_disk(&self) -> (&dyn Disk, [&str; 6]) {
         (
             &*self.secure_disk,
             [
@@ -178,6 +178,7 @@ impl Store {
                 guard_files::OWN_GUARD_FILE,
                 VoteGuard::FILE,
                 crate::replica::KeyGuard::FILE,
+                crate::checkpoints::CERTIFICATE_GUARD_FILE,
             ],
         )
     }

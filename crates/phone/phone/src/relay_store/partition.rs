@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cowbridge_ledger::Chain;
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{DecodeError, Record, ReleasePiece, Segment, SegmentWriter, Statement};
-use cowbridge_sync::{SignedKeyPage, measure_key_page};
+use cowbridge_sync::{CheckpointCache, SignedKeyPage, measure_key_page};
 use serde_bytes::{ByteBuf, Bytes};
 
 use super::chain_changes::{ChangeWriter, apply_changes};
@@ -19,7 +19,8 @@ use crate::release_demand::ReleaseDemand;
 const SEGMENT_PARTITION_COUNT: usize = 32;
 const RELEASE_PARTITION_COUNT: usize = 8;
 const FIRST_RELEASE_PARTITION: usize = SEGMENT_PARTITION_COUNT + 4;
-pub(super) const PARTITION_COUNT: usize = FIRST_RELEASE_PARTITION + RELEASE_PARTITION_COUNT;
+const CHECKPOINT_PARTITION: usize = FIRST_RELEASE_PARTITION + RELEASE_PARTITION_COUNT;
+pub(super) const PARTITION_COUNT: usize = CHECKPOINT_PARTITION + 1;
 
 /// What replaying the files would yield. It shares its data with the cache.
 #[derive(Default)]
@@ -31,6 +32,7 @@ pub(super) struct Baseline {
     chains: Vec<Arc<Chain>>,
     release_pieces: [Vec<Arc<ReleasePiece>>; RELEASE_PARTITION_COUNT],
     release_demand: ReleaseDemand,
+    checkpoints: CheckpointCache,
 }
 
 #[derive(Clone, Copy)]
@@ -39,6 +41,7 @@ pub(super) enum Partition {
     Statements,
     KeyPages,
     ReleaseDemand,
+    Checkpoints,
     /// The logs whose index has this remainder.
     Segments(usize),
     /// The release pieces whose index has this remainder.
@@ -68,6 +71,7 @@ impl Partition {
             1 => Self::Statements,
             2 => Self::KeyPages,
             3 => Self::ReleaseDemand,
+            CHECKPOINT_PARTITION => Self::Checkpoints,
             FIRST_RELEASE_PARTITION.. => Self::Releases(index - FIRST_RELEASE_PARTITION),
             _ => Self::Segments(index - 4),
         }
@@ -80,6 +84,7 @@ impl Partition {
             Self::Statements => format!("{prefix}statements"),
             Self::KeyPages => format!("{prefix}key-pages"),
             Self::ReleaseDemand => format!("{prefix}piece-demand"),
+            Self::Checkpoints => format!("{prefix}checkpoints"),
             Self::Segments(remainder) => format!("{prefix}segments-{remainder}"),
             Self::Releases(remainder) => format!("{prefix}releases-{remainder}"),
         }
@@ -92,6 +97,7 @@ impl Partition {
             Self::Statements => relay.statements.list_statements().map(|statement| statement.as_bytes().len()).sum(),
             Self::KeyPages => relay.key_pages.list_pages().map(measure_key_page).sum(),
             Self::ReleaseDemand => encode(&relay.releases.demand).len(),
+            Self::Checkpoints => relay.checkpoints.measure_bytes(),
             Self::Releases(remainder) => {
                 list_release_pieces(remainder, relay).iter().map(|piece| piece.bytes.len()).sum()
             }
@@ -135,6 +141,10 @@ impl Partition {
                 let changes = writers.map(|writer| writer.finish().map(ByteBuf::from));
                 changes.iter().any(Option::is_some).then(|| encode(&changes))
             }
+            Self::Checkpoints => {
+                let saved = std::mem::replace(&mut baseline.checkpoints, relay.checkpoints.cache.clone());
+                relay.checkpoints.encode_changes(&if is_rewrite { CheckpointCache::default() } else { saved })
+            }
             Self::ReleaseDemand => (baseline.release_demand != relay.releases.demand).then(|| {
                 baseline.release_demand = relay.releases.demand.clone();
                 encode(&baseline.release_demand)
@@ -174,6 +184,11 @@ impl Partition {
                 Ok(())
             }),
             Self::Segments(remainder) => replay_segments(phone, remainder, frames),
+            Self::Checkpoints => {
+                let result = phone.restore_checkpoints(frames, phone.relay.store.save_time);
+                phone.relay.store.baseline.checkpoints = phone.relay.checkpoints.cache.clone();
+                result
+            }
             Self::ReleaseDemand => frames.last().into_iter().try_for_each(|frame| {
                 relay.releases.demand = decode(frame)?;
                 relay.store.baseline.release_demand = relay.releases.demand.clone();

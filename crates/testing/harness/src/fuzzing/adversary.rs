@@ -13,11 +13,12 @@ use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{
     Accusation, Allowance, Attestation, ChargerId, Claim, DriverId, Entry, Evidence, MAX_ENTRY_BYTES, Operation, Path,
     PrivateRecord, Proof, Receipt, ReceiptTerms, Record, RecordContent, RecordRun, Segment, SegmentWriter, Side,
-    TopUpRequest,
+    TopUpRequest, WireCertificate,
 };
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{LogPosition, Message, Need, RecordSet, RequestedHead, StatementPosition, Summary, pack_records};
 
+use super::checkpoint_values::{generate_certificate, generate_positions, generate_update};
 use super::key_values::{generate_key_delivery, generate_key_id};
 use super::values::{generate_bytes, generate_list, generate_number, generate_operation, generate_quorum_set};
 use crate::{Branch, Cooperative, Founding, UniformDraft, derive_key};
@@ -104,7 +105,10 @@ impl Adversary {
 
     /// Returns the next messages of an upload or a download. Some steps only sign more entries.
     pub fn generate_updates(&mut self, input: &mut Unstructured) -> Result<Vec<Message>> {
-        Ok(match input.int_in_range(0..=16)? {
+        Ok(match input.int_in_range(0..=18)? {
+            17 | 18 => {
+                vec![self.generate_certificate(input).and_then(|certificate| generate_update(input, certificate))?]
+            }
             16 => vec![generate_key_delivery(input)?],
             12..=15 => self.promote_branch(input)?,
             0..=2 => self.extend_branch(input).map(|()| Vec::new())?,
@@ -222,6 +226,15 @@ impl Adversary {
         statements.into_iter().map(Message::Statement).collect()
     }
 
+    fn generate_certificate(&self, input: &mut Unstructured) -> Result<WireCertificate> {
+        let claims = (0..input.int_in_range(1..=3)?).map(|_| self.select_claim(input)).collect::<Result<_>>()?;
+        generate_certificate(input, claims, &BYZANTINE_NODES)
+    }
+
+    pub fn generate_checkpoint_positions(&self, input: &mut Unstructured) -> Result<Message> {
+        self.generate_certificate(input).and_then(|certificate| generate_positions(input, certificate))
+    }
+
     /// Returns a Byzantine node's receipt with any terms, or an honest one whose terms may be altered.
     pub fn generate_receipt(&self, input: &mut Unstructured) -> Result<Receipt> {
         let (charger, claim) = self.select_claim(input)?;
@@ -246,7 +259,17 @@ impl Adversary {
     }
 
     fn generate_attestation(&self, input: &mut Unstructured) -> Result<Attestation> {
-        Ok(match input.int_in_range(0..=4)? {
+        Ok(match input.int_in_range(0..=5)? {
+            5 => {
+                let WireCertificate { checkpoint, hashes, signatures } = self.generate_certificate(input)?;
+                let hashes = hashes.into_iter().flatten().skip(input.ratio(1, 8)?.into()).collect();
+                Attestation::Checkpoint {
+                    checkpoint,
+                    hashes,
+                    signature: signatures[0],
+                    log: self.select_claim(input)?.0,
+                }
+            }
             0 => Attestation::Head(self.select_segment(input)?.get_head().clone()),
             1 => Attestation::Receipt(self.generate_receipt(input)?.get_commitment()),
             2 => Attestation::ImpliedVote {

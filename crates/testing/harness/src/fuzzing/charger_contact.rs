@@ -118,6 +118,7 @@ impl Run {
         let reference = Summary::decode(*wire, None).expect("an honest charger's summary decodes");
         let mut messages = generate_list(input, 10, |input| adversary.generate_updates(input))?.concat();
         messages.push(super::key_values::generate_key_positions(input)?);
+        messages.push(adversary.generate_checkpoint_positions(input)?);
         messages.extend([Message::Receipts(receipts), adversary.generate_summary(input, Some(&reference))?]);
         _ = phone.exchange(charger, &messages);
         Ok(())
@@ -134,6 +135,10 @@ impl Run {
         let excluded_chargers = BTreeSet::from_iter(members.flat_map(|change| &change.excluded_chargers).copied());
         assert!(excluded_chargers.is_superset(&self.excluded_chargers), "the write key has regained a reader");
         self.excluded_chargers = excluded_chargers;
+        for log in HONEST_CHARGERS {
+            let claim = node.get_replica().get_certified_claim(log).filter(|claim| claim.length > 0);
+            assert!(claim.is_none_or(|claim| node.get_replica().get_hash(log, claim.length) == Some(claim.hash)));
+        }
         self.final_claims.extend(claims.iter().skip(self.final_claims.len()));
         for (log, (known, claim)) in ChargerId::enumerate(self.final_claims.iter_mut().zip(claims)) {
             if claim.length < known.length {

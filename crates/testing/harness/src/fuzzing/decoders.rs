@@ -3,11 +3,11 @@
 use cowbridge_ledger::{Authorizations, Chain, Citations, LogState};
 use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{
-    ChargerId, Entry, Evidence, Genesis, LedgerFormat, LedgerKey, PrivateRecord, Proof, PublicRecord, SegmentReader,
-    SegmentWriter, Side, Statement, StatementDecoder, StatementEncoder, TopUpRequest, WalletUpdate,
+    Certificate, ChargerId, Entry, Evidence, Genesis, LedgerFormat, LedgerKey, PrivateRecord, Proof, PublicRecord,
+    SegmentReader, SegmentWriter, Side, Statement, StatementDecoder, StatementEncoder, TopUpRequest, WalletUpdate,
 };
 use cowbridge_storage::frames::read_frames;
-use cowbridge_sync::{DEFAULT_WINDOW_BYTES, KeyPageCache, KeyPosition, Link, Message, Summary};
+use cowbridge_sync::{CheckpointCache, DEFAULT_WINDOW_BYTES, KeyPageCache, KeyPosition, Link, Message, Salt, Summary};
 
 use crate::Founding;
 
@@ -96,6 +96,15 @@ pub fn fuzz_message(bytes: &[u8]) {
             Ok(Message::KeyPositions(positions)) => {
                 let positions = KeyPosition::check_limits(positions).unwrap_or_default();
                 KeyPageCache::default().list_requests(&positions, founding.get_directory());
+            }
+            Ok(Message::CheckpointPositions(positions)) => {
+                positions.iter().flat_map(|position| &position.held).for_each(|held| _ = held.list_signers())
+            }
+            Ok(Message::Checkpoint(update)) => {
+                let (cache, directory) = (CheckpointCache::default(), founding.get_directory());
+                let wire = cache.expand_update(update, directory, &Salt::default());
+                let certificate = wire.and_then(|wire| Certificate::verify(wire, directory, |_, _| None).ok());
+                assert!(certificate.is_none_or(|certificate| certificate.list_signatures().is_empty()));
             }
             Ok(Message::Shortfall(shortfall) | Message::TransientShortfall(shortfall)) => _ = shortfall.check_limits(),
             Ok(Message::RecordRequest(request)) => _ = request.optional_records.decode_set(),

@@ -3,6 +3,7 @@
 mod account_values;
 mod adversary;
 mod charger_contact;
+mod checkpoint_values;
 mod decoders;
 mod key_values;
 mod phone_contact;

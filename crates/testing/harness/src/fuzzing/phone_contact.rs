@@ -163,6 +163,7 @@ impl Run {
         messages.extend([
             Message::ReceiptStatuses(statuses),
             super::key_values::generate_key_positions(input)?,
+            self.adversary.generate_checkpoint_positions(input)?,
             summary.clone(),
         ]);
         let Ok(mut answers) = charger.exchange(&mut self.phone, &messages) else { return Ok(()) };

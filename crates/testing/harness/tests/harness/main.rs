@@ -7,6 +7,7 @@ mod archive;
 mod automatic_plans;
 mod batched_verification;
 mod catch_up;
+mod certificates;
 mod charger_indexes;
 mod compaction;
 mod credit;

@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use super::accomplice::SplitLog;
 use super::entries::{self, Forgery, RepeatedTransfer};
 use super::garbage::{self, Garbler};
-use super::{Accomplices, padding, statements};
+use super::{Accomplices, checkpoints, padding, statements};
 use crate::{Firmware, HonestFirmware, Preamble, World};
 
 /// The number of histories, and of destinations, of a double transfer.
@@ -38,6 +38,8 @@ pub(super) struct TamperedFirmware {
     contact_count: usize,
     /// The faults in force at the current contact.
     active_kinds: Vec<FaultKind>,
+    /// That of the current contact.
+    time: i64,
     /// Whether the current contact requests energy.
     is_sale: bool,
     /// The first forgery convicts, so each charger starts with the one at its own index and then takes them in turn.
@@ -65,6 +67,7 @@ impl TamperedFirmware {
             history_index: 0,
             contact_count: 0,
             active_kinds: Vec::new(),
+            time: 0,
             is_sale: false,
             forgery_index: first.charger.get_id().to_index(),
             has_repeated_transfer: false,
@@ -179,6 +182,11 @@ impl TamperedFirmware {
         let (forgery, is_last_turn) = (self.get_forgery(), garbage::is_download(messages));
         let charger = &mut self.histories[self.history_index].charger;
         let (id, node, rng) = (charger.get_id(), charger.get_node_mut(), &mut self.rng);
+        if matches!(kind, FaultKind::DoubleVote | FaultKind::Garbage) && is_last_turn && self.is_sale {
+            let updates = checkpoints::sign_false_checkpoints(node, id, self.time);
+            self.attempts.add("attempts.false_checkpoint", updates.len() as u64);
+            messages.splice(0..0, updates);
+        }
         match kind {
             FaultKind::Withhold => messages.retain(|message| !garbage::is_update(message)),
             FaultKind::ForgeDebit => {
@@ -248,6 +256,7 @@ impl TamperedFirmware {
 impl Firmware for TamperedFirmware {
     fn begin_contact(&mut self, preamble: &Preamble) -> Result<(), ContactError> {
         let active_faults = self.own_faults.iter().filter(|fault| fault.is_active_at(preamble.time));
+        self.time = preamble.time;
         self.active_kinds = active_faults.map(|fault| fault.kind.clone()).collect();
         (self.history_index, self.contact_count, self.is_sale) = (0, self.contact_count + 1, preamble.requested_wh > 0);
         for kind in self.active_kinds.clone() {

@@ -25,7 +25,10 @@ const EXTREME_VALUES: [u32; 8] = [0, 1, 63, 64, 8_191, 1 << 29, u32::MAX / 2, u3
 
 pub(super) fn is_update(message: &Message) -> bool {
     use Message::*;
-    matches!(message, Evidence(..) | Statement(_) | Records(_) | Segments(_) | Branches(_) | ReleasePiece(_))
+    matches!(
+        message,
+        Evidence(..) | Statement(_) | Records(_) | Segments(_) | Branches(_) | ReleasePiece(_) | Checkpoint(_)
+    )
 }
 
 /// Returns whether `messages` are a charger's download of the ledger.

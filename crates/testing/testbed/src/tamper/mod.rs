@@ -5,6 +5,7 @@
 //! drain to spread.
 
 mod accomplice;
+mod checkpoints;
 mod entries;
 mod firmware;
 mod garbage;

@@ -37,6 +37,8 @@ pub struct Invariants {
     escrows: Escrows,
     /// Per observer and log: the longest prefix that the observer has reported final, across restarts.
     reported: BTreeMap<(ChargerId, ChargerId), (u32, Hash)>,
+    /// Likewise, the greatest certified length.
+    certified_lengths: BTreeMap<(ChargerId, ChargerId), u32>,
 }
 
 impl Invariants {
@@ -49,6 +51,7 @@ impl Invariants {
                 .collect(),
             escrows: Escrows::default(),
             reported: BTreeMap::new(),
+            certified_lengths: BTreeMap::new(),
         }
     }
 
@@ -68,6 +71,7 @@ impl Invariants {
             if self.is_intertwined {
                 self.check_agreement(node, log)?;
             }
+            self.check_certified_head(observer, node, log)?;
         }
         self.escrows.match_arrivals()
     }
@@ -92,6 +96,18 @@ impl Invariants {
             );
             *reported = (claim.length, claim.hash);
         }
+        Ok(())
+    }
+
+    /// A certified length never falls, and its head agrees with what any honest charger has finalized.
+    fn check_certified_head(&mut self, observer: ChargerId, node: &Node, log: ChargerId) -> anyhow::Result<()> {
+        let (replica, length) = (node.get_replica(), node.get_replica().get_certified_length(log));
+        let old_length = self.certified_lengths.insert((observer, log), length).unwrap_or(0);
+        anyhow::ensure!(length >= old_length, "the certified length of log={log} fell from {old_length} to {length}");
+        let claim = replica.get_certified_claim(log).filter(|_| self.is_intertwined && length > 0);
+        let agrees =
+            claim.is_none_or(|claim| self.logs[log].hashes.get(length as usize - 1).is_none_or(|it| *it == claim.hash));
+        anyhow::ensure!(agrees, "the certified {claim:?} of log={log} conflicts with what is final elsewhere");
         Ok(())
     }
 

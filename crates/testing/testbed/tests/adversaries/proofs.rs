@@ -26,9 +26,10 @@ fn classify_evidence(evidence: &Evidence) -> EvidenceKind {
         | Evidence::Accusation(Accusation::DoubleVote { shorter, .. }) => match **shorter {
             Attestation::Head(_) => EvidenceKind::Heads,
             Attestation::Receipt(_) => EvidenceKind::ReceiptAgainstHead,
-            Attestation::Statement { .. } | Attestation::ImpliedVote { .. } | Attestation::ImpliedEcho { .. } => {
-                EvidenceKind::DoubleVote
-            }
+            Attestation::Statement { .. }
+            | Attestation::ImpliedVote { .. }
+            | Attestation::ImpliedEcho { .. }
+            | Attestation::Checkpoint { .. } => EvidenceKind::DoubleVote,
         },
         Evidence::Proof(Proof::ReusedCounter(..)) => EvidenceKind::ReusedCounter,
         Evidence::Accusation(Accusation::InvalidEntry { .. }) => EvidenceKind::InvalidEntry,

@@ -279,6 +279,8 @@ impl Execution {
         claims[TAMPERED] = [None, Some(branch.get_claim(1))];
         let (node, quorum_set) = (copy.charger.get_node_mut(), &build_founding_set());
         node.receive_segments(&branch.encode())?;
+        let draft = FOUNDING.draft_certificate(PlanId::Founding, signers[0], &[(TAMPERED, branch.get_claim(1))]);
+        node.receive_certificate(FOUNDING.sign_certificate(&draft, signers.clone()), time)?;
         for signer in signers {
             let draft = UniformDraft { signer, counter: 1 << 20, quorum_set, claims: &claims, singles: &[] };
             node.receive_statement(FOUNDING.sign_statement(&draft).as_bytes(), time)?;

@@ -76,14 +76,22 @@ fn plan_after_a_restore_names_no_validator_whose_retirement_is_lost() {
 #[test]
 #[should_panic(expected = "every log converges: log=3 differs")]
 fn validators_that_lose_their_data_fetch_the_final_branch_of_a_forked_log() {
+    assert_forked_log_survives_lost_quorum(false);
+}
+
+/// `is_certified`: a certificate names the final branch before the validators lose their data.
+pub(super) fn assert_forked_log_survives_lost_quorum(is_certified: bool) {
     let build_route = |indexes: &[u32]| Vec::from_iter(indexes.iter().map(|&index| Party::Charger(ChargerId(index))));
     let [control, result] = [false, true].map(|is_quorum_lost| {
-        let mut actions = vec![
+        let tour = Action::Gossip { route: build_route(&[4, 3, 2, 9, 0, 7, 8, 6, 1, 5, 10]), tour_count: 4 };
+        // Another log's entries use up the round's checkpoint.
+        let mut actions = if is_certified { Vec::new() } else { vec![Action::FillBlock(ChargerId(4)), tour.clone()] };
+        actions.extend([
             Action::FillBlock(TAMPERED),
-            Action::Gossip { route: build_route(&[4, 3, 2, 9, 0, 7, 8, 6, 1, 5, 10]), tour_count: 4 },
+            tour,
             Action::SwapTwins,
             Action::Gossip { route: vec![Party::Charger(TAMPERED), Party::Office], tour_count: 1 },
-        ];
+        ]);
         for validator in [2, 0] {
             let trip = Action::Gossip { route: build_route(&[validator, 9]), tour_count: 1 };
             actions.extend([Action::LoseData(ChargerId(validator)), trip]);

@@ -83,3 +83,8 @@ fn honest_logs_converge_after_rare_events_during_a_rollout() {
 fn retired_charger_gets_each_key_that_does_not_exclude_it() {
     run_script(&draw_script(91_200, false)).unwrap();
 }
+
+#[test]
+fn validators_that_lose_their_data_fetch_the_certified_branch_of_a_forked_log() {
+    known_issues::assert_forked_log_survives_lost_quorum(true);
+}

@@ -1,0 +1,114 @@
+//! Sends a peer the checkpoints and signatures that it lacks.
+
+use cowbridge_protocol::{Certificate, ChargerId, Directory, WireCertificate};
+
+use super::{CheckpointCache, CheckpointId, CheckpointPosition, CheckpointSubject, CheckpointUpdate, HeldCheckpoint};
+use crate::{Message, Salt, Sender};
+
+struct QueuedCheckpoint {
+    /// With only the signatures that the peer lacks and can use.
+    certificate: Certificate,
+    is_whole: bool,
+    subject: CheckpointSubject,
+    /// Whether the peer's copy has the hashes, if it has a copy.
+    has_hashes: Option<bool>,
+}
+
+/// What one end has yet to send in its turn, most urgent first.
+#[derive(Default)]
+pub struct CheckpointQueue(Vec<QueuedCheckpoint>);
+
+/// Drops the signatures that the peer has, and those beyond the planned threshold unless it needs a whole quorum.
+fn select_signatures(
+    certificate: &mut Certificate,
+    held_signers: &[ChargerId],
+    needs_quorum: bool,
+    directory: &Directory,
+) {
+    let is_held = |signer: ChargerId| held_signers.binary_search(&signer).is_ok();
+    let rule = directory.find_valley_rule(&certificate.get_checkpoint().valley, certificate.get_checkpoint().plan);
+    let Some(rule) = rule.filter(|_| !needs_quorum) else {
+        return certificate.retain_signers(|signer| !is_held(signer));
+    };
+    let is_planned = |signer: &ChargerId| rule.get_planned_set().validators.binary_search(signer).is_ok();
+    let mut count = held_signers.iter().copied().filter(is_planned).count();
+    certificate.retain_signers(|signer| {
+        let is_needed = count < rule.get_certificate_threshold() && is_planned(&signer) && !is_held(signer);
+        count += usize::from(is_needed);
+        is_needed
+    });
+}
+
+impl QueuedCheckpoint {
+    /// Returns `None` if the peer at `position` gains nothing from `certificate`.
+    fn new(
+        (certificate, is_whole): (&Certificate, bool),
+        position: &CheckpointPosition,
+        directory: &Directory,
+        salt: &Salt,
+    ) -> Option<Self> {
+        let (id, checkpoint) = (CheckpointId::new(certificate, salt), certificate.get_checkpoint());
+        let (held, is_newer) =
+            (position.held.iter().find(|held| held.id == id), checkpoint.compute_rank() > position.rank?);
+        let has_variant =
+            || position.held.iter().any(|held| (held.id.round, held.id.proposer) == (id.round, id.proposer));
+        (held.is_some() || (is_newer && (is_whole || (position.collects_proposals && !has_variant())))).then_some(())?;
+        let mut certificate = certificate.clone();
+        let held_signers = held.map(HeldCheckpoint::list_signers).unwrap_or_default();
+        select_signatures(&mut certificate, &held_signers, position.needs_quorum, directory);
+        (!certificate.list_signatures().is_empty() || (is_whole && is_newer)).then(|| Self {
+            certificate,
+            is_whole,
+            subject: held.map_or_else(
+                || CheckpointSubject::New(checkpoint.clone()),
+                |_| CheckpointSubject::Held { log: position.log, id },
+            ),
+            has_hashes: held.map(|held| held.has_hashes),
+        })
+    }
+}
+
+impl CheckpointQueue {
+    /// Puts the valleys whose signatures the peer collects first. `salt` rotates each group, so that short turns differ.
+    pub fn new(cache: &CheckpointCache, positions: &[CheckpointPosition], directory: &Directory, salt: &Salt) -> Self {
+        let mut positions = CheckpointPosition::index_by_valley(positions, directory.get_valleys());
+        salt.derive_salt("checkpoints").rotate_items(&mut positions);
+        positions.sort_by_key(|(_, position)| position.is_none_or(|position| !position.collects_proposals));
+        let mut queue = Vec::new();
+        for (held, position) in
+            positions.into_iter().filter_map(|(it, position)| Some((cache.get_valley(it), position?)))
+        {
+            let proposals = held.list_proposals().iter().map(|proposal| (proposal, false));
+            let items = held.get_certificate().map(|certificate| (certificate, true)).into_iter().chain(proposals);
+            queue.extend(items.filter_map(|item| QueuedCheckpoint::new(item, position, directory, salt)));
+        }
+        Self(queue)
+    }
+
+    /// Sends what fits into `budget_bytes`. `holds_entries(log, length)` tells whether the peer can compute that hash
+    /// itself. With `needs_entries`, a new proposal waits until it can compute all.
+    pub fn send_checkpoints(
+        &mut self,
+        sender: &mut Sender,
+        budget_bytes: usize,
+        needs_entries: bool,
+        holds_entries: impl Fn(ChargerId, u32) -> bool,
+    ) {
+        sender.limit_bytes(budget_bytes, |sender| {
+            self.0.retain(|QueuedCheckpoint { certificate, is_whole, subject, has_hashes }| {
+                let mut heads = certificate.get_checkpoint().heads.iter();
+                let is_new_proposal = !is_whole && has_hashes.is_none();
+                if sender.count_remaining_bytes() < size_of_val(certificate.list_signatures())
+                    || (needs_entries && is_new_proposal && !heads.all(|it| holds_entries(it.log, it.prefix.length)))
+                {
+                    return true;
+                }
+                // A peer whose copy lacks the hashes may hold another branch.
+                let needs_hash = |log, length| *is_whole && !has_hashes.unwrap_or_else(|| holds_entries(log, length));
+                let WireCertificate { hashes, signatures, .. } = certificate.to_wire(needs_hash);
+                let update = CheckpointUpdate { subject: subject.clone(), is_whole: *is_whole, hashes, signatures };
+                !sender.send_message(&Message::Checkpoint(update))
+            })
+        });
+    }
+}
