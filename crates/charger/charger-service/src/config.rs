@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use cowbridge_charger::Charger;
 use cowbridge_fba::QuorumPolicy;
+use cowbridge_ledger::Founders;
 use cowbridge_node::{DEFAULT_MAX_APPLIED_LOG_COUNT, Disks, Network, SNAPSHOT_FILE, ValleyState, load_identity};
 use cowbridge_protocol::Release;
 use cowbridge_runtime::{
-    CONTACT_TIMEOUT, FileFormat, GenesisFile, Limits, QuorumConfig, RuntimeError, check_quorum_change, read_toml,
+    CONTACT_TIMEOUT, Limits, QuorumConfig, RuntimeError, StoredOpenings, check_quorum_change, read_toml,
     record_quorum_sets, repeat_if_replaced, restore_recorded_sets,
 };
 use cowbridge_slices::NamedQuorumSet;
@@ -230,12 +231,12 @@ impl ChargerConfig {
         Ok(self.configure_valleys(Charger::open(network, policy.clone(), Disks { data, secure: Box::new(secure) })?))
     }
 
-    pub(crate) fn load_network(&self) -> Result<(Network, QuorumPolicy), RuntimeError> {
+    pub(crate) fn load_network(&self) -> Result<(Network<dyn Founders>, QuorumPolicy), RuntimeError> {
         // Read-only, so that a mistyped secure_directory is not created.
         let identity = load_identity(&FileDisk::open_read_only(&self.secure_directory)?)?;
-        let mut network = GenesisFile::read(&self.genesis)?.unseal_network(&identity)?;
+        let mut network = StoredOpenings::open_network(&self.genesis, &identity)?;
         network.directory.set_release(self.release);
         let policy = self.quorum.resolve_policy(&network.directory, &self.path)?;
-        Ok((network, policy))
+        Ok((network.into(), policy))
     }
 }

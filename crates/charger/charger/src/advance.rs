@@ -73,7 +73,8 @@ impl Charger {
     /// Sums the driver's accounts in `logs`, and in those that the genesis file and recent grants name.
     fn assess_solvency(&self, driver: DriverId, mut logs: BTreeSet<ChargerId>, escrow_wh: u32) -> Solvency {
         let replica = self.node.get_replica();
-        let mut totals = replica.get_openings().get_member(driver).map(GrantTotals::from_openings).unwrap_or_default();
+        let founder = replica.get_founders().read_founder(driver).ok().flatten();
+        let mut totals = founder.as_deref().map(GrantTotals::from_openings).unwrap_or_default();
         let grants =
             Vec::from_iter(RecordLookup::new(replica).list_recent_grants(driver).take(MAX_COUNTED_GRANT_COUNT));
         grants.iter().rev().for_each(|(_, grant)| totals.add_grant(grant));

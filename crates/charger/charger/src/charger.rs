@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use cowbridge_fba::QuorumPolicy;
+use cowbridge_ledger::Founders;
 use cowbridge_node::{Disks, Network, Node, NodeError, Unavailable, VoidRequests};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{ChargerId, DriverId, RecordNumber};
@@ -55,7 +56,11 @@ pub struct Charger {
 }
 
 impl Charger {
-    pub fn open(network: Network, policy: impl Into<QuorumPolicy>, disks: Disks) -> Result<Self, NodeError> {
+    pub fn open(
+        network: impl Into<Network<dyn Founders>>,
+        policy: impl Into<QuorumPolicy>,
+        disks: Disks,
+    ) -> Result<Self, NodeError> {
         let node = Node::open(network, policy, disks)?;
         let id = node.get_replica().get_own_log().ok_or(Unavailable::NoLog)?;
         let mut sessions: Vec<Session> = match node.get_guarded_data() {

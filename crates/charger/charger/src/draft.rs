@@ -69,7 +69,10 @@ impl Charger {
     ) -> Result<PublicKey, Refusal> {
         let replica = self.node.get_replica();
         match key_record.map(|record| replica.read_private_record(record)) {
-            None => replica.get_openings().get_member(driver).map(|member| member.key).ok_or(Refusal::UnknownKey),
+            None => {
+                let founder = replica.get_founders().read_founder(driver).map_err(|_| Refusal::OutOfService)?;
+                founder.map(|founder| founder.key).ok_or(Refusal::UnknownKey)
+            }
             Some(Some(PrivateRecord::DriverKey { key, .. })) => key.ok_or(Refusal::AccountBlocked),
             Some(_) => Err(Refusal::Recovering),
         }
@@ -96,7 +99,8 @@ impl Charger {
         let mut indexes = AccountIndexes { state, opened: Vec::new() };
         let account_index = indexes.resolve(driver, &mut operations);
         let existing = state.get_resident_account(account_index);
-        let mut account = existing.unwrap_or_else(|| Account::open(driver, self.id, replica.get_openings()));
+        let open_account = || Account::open(driver, self.id, replica.get_founders());
+        let mut account = existing.map_or_else(open_account, Ok).map_err(|_| Refusal::OutOfService)?;
         for operation in &operations {
             if let &Operation::Close { session_index, returned_wh, .. } = operation
                 && state.list_open_sessions()[session_index as usize].account == account_index

@@ -1,7 +1,9 @@
 //! One driver's state at one charger.
 
-use cowbridge_protocol::{ChannelLink, ChargerId, DriverId, Openings, RecordNumber};
+use cowbridge_protocol::{ChannelLink, ChargerId, DriverId, RecordNumber};
 use serde::{Deserialize, Serialize};
+
+use crate::{Dependency, Founders};
 
 /// Every charger holds one for each (driver, charger) pair that has ever traded, so it is kept small.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -38,10 +40,13 @@ impl From<KeyRecordEnd> for u64 {
 
 impl Account {
     /// Returns a new account, with the opening balance and channel that the genesis file gives the driver there.
-    pub fn open(driver: DriverId, charger: ChargerId, openings: &Openings) -> Self {
-        let Some(opening) = openings.find_opening(driver, charger) else { return Self { driver, ..Self::default() } };
+    pub fn open(driver: DriverId, charger: ChargerId, founders: &dyn Founders) -> Result<Self, Dependency> {
+        let founder = founders.read_founder(driver)?;
+        let Some(opening) = founder.as_ref().and_then(|founder| founder.find_opening(charger)) else {
+            return Ok(Self { driver, ..Self::default() });
+        };
         let channel = Channel::new(1, opening.root);
-        Self { driver, escrow_wh: opening.amount_wh, deposited_wh: opening.amount_wh, channel, ..Self::default() }
+        Ok(Self { driver, escrow_wh: opening.amount_wh, deposited_wh: opening.amount_wh, channel, ..Self::default() })
     }
 
     pub fn get_key_record(&self) -> Option<RecordNumber> {

@@ -4,6 +4,7 @@ mod account;
 mod accounts;
 mod advances;
 mod chain;
+mod founders;
 mod prefetch;
 mod rejection;
 mod state;
@@ -15,6 +16,7 @@ pub use account::{Account, Channel, OpenSession};
 pub use accounts::PageReference;
 pub use advances::{Advances, Recalled};
 pub use chain::{Chain, SuffixEdit};
+pub use founders::Founders;
 pub use prefetch::{ChainAccess, prefetch_chains};
 pub use rejection::{Dependency, Rejection, Violation};
 pub use state::{

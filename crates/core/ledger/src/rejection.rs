@@ -24,6 +24,8 @@ pub enum Dependency {
     Release,
     #[error("the page of the evicted account={0} is damaged")]
     AccountPage(u32),
+    #[error("the opening balances of driver={0} cannot be read from the genesis file")]
+    Founder(DriverId),
 }
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]

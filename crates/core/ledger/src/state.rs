@@ -6,13 +6,13 @@ use std::num::NonZeroU32;
 use cowbridge_fba::{PlanId, PlanSwitch};
 use cowbridge_protocol::{
     ChannelLink, ChargerId, ChargerReport, Directory, DriverId, Entry, Epoch, Hash, KeyId, LedgerFormat, LinkRewind,
-    Openings, Operation, PrivateRecord, RecordNumber, Signature, Signed, TransferOrder,
+    Operation, PrivateRecord, RecordNumber, Signature, Signed, TransferOrder,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::{Accounts, SharedAccounts};
 use crate::transition::Transition;
-use crate::{Account, Advances, OpenSession, PageReference, Recalled, Rejection, WRITE_BUDGET_CAPACITY};
+use crate::{Account, Advances, Founders, OpenSession, PageReference, Recalled, Rejection, WRITE_BUDGET_CAPACITY};
 
 /// Entries between two bases of the accounts. Each base costs a comparison of all accounts, and the accounts opened
 /// since the last one are private.
@@ -22,7 +22,7 @@ const REBASE_INTERVAL: u32 = 32;
 pub trait Citations {
     fn get_network(&self) -> &Hash;
 
-    fn get_openings(&self) -> &Openings;
+    fn get_founders(&self) -> &dyn Founders;
 
     fn get_record(&self, number: RecordNumber) -> Option<PrivateRecord>;
 

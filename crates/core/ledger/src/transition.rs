@@ -369,7 +369,7 @@ impl<'a, C: Citations> Transition<'a, C> {
         if self.state.find_account(driver).is_some() {
             return Err(Violation::DuplicateAccount(driver).into());
         }
-        let account = Account::open(driver, self.state.log, self.citations.get_openings());
+        let account = Account::open(driver, self.state.log, self.citations.get_founders())?;
         self.state.accounts.push(account);
         self.opened_account = Some(self.state.accounts.len() as u32 - 1);
         self.undo_log.push(Undo::OpenAccount);
@@ -515,7 +515,7 @@ impl<'a, C: Citations> Transition<'a, C> {
 
     fn find_key(&self, account: &Account) -> Result<Option<PublicKey>, Dependency> {
         let Some(record) = account.get_key_record() else {
-            return Ok(self.citations.get_openings().get_member(account.driver).map(|member| member.key));
+            return Ok(self.citations.get_founders().read_founder(account.driver)?.map(|member| member.key));
         };
         match self.citations.get_record(record) {
             Some(PrivateRecord::DriverKey { key, .. }) => Ok(key),

@@ -157,11 +157,25 @@ pub(crate) fn encode_keystream_input(
 #[derive(Clone, Deserialize, Serialize)]
 pub struct LedgerKey(pub [u8; 32]);
 
+pub(crate) const KEYSTREAM_BLOCK_BYTES: usize = 32;
+
 impl LedgerKey {
     /// Encrypts or decrypts `bytes` in place. `(stream, scope, number, context)` is the nonce, and must name one
     /// plaintext. Integrity comes from the signature over the ciphertext.
     pub fn apply_keystream(&self, stream: Stream, scope: u32, number: u32, context: &Hash, bytes: &mut [u8]) {
-        for (counter, chunk) in (0_u32..).zip(bytes.chunks_mut(32)) {
+        self.apply_keystream_from(0, (stream, scope, number), context, bytes);
+    }
+
+    /// Like [`Self::apply_keystream`], for bytes that start at the block `first_block` of the keystream.
+    #[inline]
+    pub(crate) fn apply_keystream_from(
+        &self,
+        first_block: u32,
+        (stream, scope, number): (Stream, u32, u32),
+        context: &Hash,
+        bytes: &mut [u8],
+    ) {
+        for (counter, chunk) in (first_block..).zip(bytes.chunks_mut(KEYSTREAM_BLOCK_BYTES)) {
             let input = encode_keystream_input(stream, scope, number, context, counter);
             let keystream = hash_parts(Some(&self.0), &[&input[..KEYSTREAM_INPUT_BYTES]]);
             chunk.iter_mut().zip(keystream).for_each(|(byte, mask)| *byte ^= mask);

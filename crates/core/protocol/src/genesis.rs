@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode};
-use crate::{ChannelLink, ChargerId, DecodeError, DriverId, Hash, LedgerKey, PublicKey, Signable, Stream};
+use crate::{
+    ChannelLink, ChargerId, DecodeError, DriverId, Hash, LedgerKey, OpeningsIndex, PublicKey, Signable, Stream,
+};
 
 /// What is public about a charger.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -76,6 +78,12 @@ pub struct OpeningMember {
     pub openings: Vec<Opening>,
 }
 
+impl OpeningMember {
+    pub fn find_opening(&self, charger: ChargerId) -> Option<&Opening> {
+        self.openings.iter().find(|opening| opening.charger == charger)
+    }
+}
+
 /// The founding members. A member's index is their driver number.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Openings(pub Vec<OpeningMember>);
@@ -86,7 +94,7 @@ impl Openings {
     }
 
     pub fn find_opening(&self, driver: DriverId, charger: ChargerId) -> Option<&Opening> {
-        self.get_member(driver)?.openings.iter().find(|opening| opening.charger == charger)
+        self.get_member(driver)?.find_opening(charger)
     }
 }
 
@@ -113,11 +121,25 @@ impl Genesis {
 
     /// Decrypts the opening balances, and checks them against the roster.
     pub fn unseal_openings(&self, ledger_key: &LedgerKey) -> Result<Openings, DecodeError> {
-        let mut bytes = self.sealed_openings.clone();
-        ledger_key.apply_keystream(Stream::Openings, 0, 0, &self.roster.openings_hash, &mut bytes);
-        if blake3::keyed_hash(&ledger_key.0, &bytes) != self.roster.openings_hash {
-            return Err(DecodeError::Malformed("the genesis file does not belong to this ledger key".into()));
-        }
-        decode(&bytes)
+        decode(&unseal_bytes(self.sealed_openings.clone(), &self.roster.openings_hash, ledger_key)?)
     }
+
+    /// Like [`Self::unseal_openings`], for a reader that leaves them in the file.
+    pub fn index_openings(self, ledger_key: &LedgerKey) -> Result<OpeningsIndex, DecodeError> {
+        let hash = self.roster.openings_hash;
+        OpeningsIndex::new(&unseal_bytes(self.sealed_openings, &hash, ledger_key)?, ledger_key, hash)
+    }
+
+    /// Returns the offset of the sealed opening balances in the encoding of `self`.
+    pub fn locate_openings(&self) -> usize {
+        encode(&(&self.roster, self.sealed_openings.len())).len()
+    }
+}
+
+fn unseal_bytes(mut bytes: Vec<u8>, openings_hash: &Hash, ledger_key: &LedgerKey) -> Result<Vec<u8>, DecodeError> {
+    ledger_key.apply_keystream(Stream::Openings, 0, 0, openings_hash, &mut bytes);
+    if blake3::keyed_hash(&ledger_key.0, &bytes) != *openings_hash {
+        return Err(DecodeError::Malformed("the genesis file does not belong to this ledger key".into()));
+    }
+    Ok(bytes)
 }

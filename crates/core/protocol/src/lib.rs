@@ -28,6 +28,7 @@ mod marked_stream;
 #[cfg(feature = "tamper")]
 mod next_release;
 mod offence;
+mod openings_index;
 mod operation;
 mod operations_reader;
 mod outages;
@@ -83,6 +84,7 @@ pub use key_change::{KeyChange, KeyChanges};
 pub use ledger_keys::{KeyId, LedgerKeys};
 pub use link_batch::{LinkBatch, LinkRewind};
 pub use offence::Offence;
+pub use openings_index::OpeningsIndex;
 pub use operation::{Entry, MAX_ENTRY_BYTES, OPENED_ACCOUNT, Operation, TransferOrder};
 pub use operations_reader::OperationsReader;
 pub use outages::{Outage, OutageCause, OutageRecall, Outages};

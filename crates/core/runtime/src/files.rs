@@ -11,7 +11,7 @@ use std::sync::Arc;
 use cowbridge_node::{Identity, Network, NodeError};
 use cowbridge_phone::{PortableFile, RosterFile};
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{DecodeError, Genesis, Record, VerifyError};
+use cowbridge_protocol::{DecodeError, Directory, Genesis, Record, VerifyError};
 use cowbridge_storage::FileDisk;
 use cowbridge_storage::frames::{FRAME_OVERHEAD, decode_frame, encode_frame};
 use cowbridge_storage::header::{MAX_HEADER_BYTES, check_header, format_header};
@@ -67,12 +67,17 @@ impl GenesisFile {
         RosterFile { roster: self.genesis.roster.clone(), enrolments: self.enrolments.clone() }
     }
 
-    /// Decrypts the opening balances with the ledger key of `identity`.
-    pub fn unseal_network(&self, identity: &Identity) -> Result<Network, RuntimeError> {
+    pub(crate) fn build_directory(&self, identity: &Identity) -> Result<Directory, RuntimeError> {
         let directory = self.extract_roster().build_directory()?;
         if identity.network != *directory.get_network() {
             return Err(NodeError::ForeignNetwork("secure directory").into());
         }
+        Ok(directory)
+    }
+
+    /// Decrypts the opening balances with the ledger key of `identity`.
+    pub fn unseal_network(&self, identity: &Identity) -> Result<Network, RuntimeError> {
+        let directory = self.build_directory(identity)?;
         let openings = self.genesis.unseal_openings(&identity.ledger_key).map_err(VerifyError::from)?;
         Ok(Network { directory, openings: openings.into() })
     }
@@ -143,6 +148,10 @@ impl<'a> FrameReader<'a> {
         let version = check_header(&header, kind, newest_version)
             .map_err(|error| RuntimeError::reject_file(path, error.to_string()))?;
         Ok(Self { path, input, version, offset: header.len() as u64 })
+    }
+
+    pub(crate) fn into_file(self) -> File {
+        self.input.into_inner()
     }
 
     pub fn read_value<T: DeserializeOwned>(&mut self) -> Result<T, RuntimeError> {

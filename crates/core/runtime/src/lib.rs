@@ -14,6 +14,7 @@ mod memory;
 mod output_file;
 mod quorum_change;
 mod quorum_config;
+mod stored_openings;
 mod transport;
 mod watchdog;
 
@@ -31,6 +32,7 @@ pub use memory::{allocate_for_other_threads, disable_huge_pages};
 pub use output_file::{check_output_path, write_output_file};
 pub use quorum_change::{check_quorum_change, record_quorum_sets, restore_recorded_sets};
 pub use quorum_config::QuorumConfig;
+pub use stored_openings::StoredOpenings;
 pub use transport::{
     CONTACT_TIMEOUT, Endpoint, Limits, LinkStatistics, Responder, TransportError, run_contact, serve_contact,
 };

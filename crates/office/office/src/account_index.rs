@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use cowbridge_ledger::Citations;
 use cowbridge_node::Node;
-use cowbridge_protocol::{ChargerId, DriverId};
+use cowbridge_protocol::{ChargerId, DriverId, Openings};
 
 #[derive(Default)]
 pub(crate) struct AccountIndex {
@@ -42,15 +41,15 @@ impl AccountIndex {
         logs.is_some_and(|logs| self.scan_logs(node) != logs || self.indexed_counts != counts)
     }
 
-    /// Returns the logs in which the driver has an account or an opening balance.
-    pub fn list_logs(&mut self, node: &Node, driver: DriverId) -> BTreeSet<ChargerId> {
+    /// Returns the logs in which the driver has an account or one of `openings`.
+    pub fn list_logs(&mut self, node: &Node, openings: &Openings, driver: DriverId) -> BTreeSet<ChargerId> {
         debug_assert!(!self.is_stale(node), "the node has changed, and the account index was not invalidated");
         let (replica, mut logs) =
             (node.get_replica(), self.stopped_logs.take().unwrap_or_else(|| self.scan_logs(node)));
         self.stopped_logs = Some(logs.clone());
         logs.extend(self.logs.get(&driver).into_iter().flatten());
         logs.retain(|&log| replica.get_checked_state(log).is_some_and(|state| state.find_account(driver).is_some()));
-        let founder = replica.get_openings().get_member(driver);
+        let founder = openings.get_member(driver);
         logs.extend(founder.into_iter().flat_map(|founder| &founder.openings).map(|opening| opening.charger));
         logs
     }

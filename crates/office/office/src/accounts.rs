@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cowbridge_ledger::Citations;
 use cowbridge_protocol::{
     Annex, ChargerId, DriverId, GrantSlip, GrantTotals, PrivateRecord, PublicKey, Record, RecordNumber, RecordSummary,
     WalletUpdate,
@@ -87,12 +86,13 @@ impl<'a> AccountReader<'a> {
         let driver = self.office.get_registry()?.find_driver(&key).ok_or(OfficeError::UnknownKey)?;
         let (member, replica) = (&self.office.registry.members[&driver], self.office.node.get_replica());
         let key_record = member.key_record;
-        let is_founder = replica.get_openings().get_member(driver).is_some();
+        let is_founder = self.office.openings.get_member(driver).is_some();
         let is_replacement =
             key_record.is_some_and(|number| is_founder || member.grants.iter().any(|it| it.record < number));
         let is_first_answer = last_record < key_record;
         // Another phone with this key may have borrowed at any charger, or moved credit there.
-        let mut logs = self.office.account_index.borrow_mut().list_logs(&self.office.node, driver);
+        let mut logs =
+            self.office.account_index.borrow_mut().list_logs(&self.office.node, &self.office.openings, driver);
         logs.extend(member.totals_wh.keys());
         let rows = self.office.node.describe_accounts(driver, logs, &[], &mut 0);
         let build_slip = |grant: &IssuedGrant| {

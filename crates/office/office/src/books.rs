@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cowbridge_balance::BalanceTerms;
-use cowbridge_ledger::{Citations, LogState, Posting, PostingKind};
+use cowbridge_ledger::{LogState, Posting, PostingKind};
 use cowbridge_node::AppliedEntry;
 use cowbridge_protocol::{ChargerId, DriverId, RESERVE};
 use serde::{Deserialize, Serialize};
@@ -340,7 +340,7 @@ impl<'a> CreditPositions<'a> {
 
     /// Returns the driver's cap: opening balances and top-ups, lost ones that later totals include among them.
     pub fn sum_granted_wh(self, driver: DriverId) -> i64 {
-        let founder = self.office.node.get_replica().get_openings().get_member(driver);
+        let founder = self.office.openings.get_member(driver);
         let openings_wh = founder.into_iter().flat_map(|founder| &founder.openings).map(|opening| opening.amount_wh);
         let top_ups_wh = self
             .office

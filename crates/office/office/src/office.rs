@@ -2,9 +2,9 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cowbridge_fba::QuorumPolicy;
-use cowbridge_ledger::Citations;
 use cowbridge_node::{Disks, Identity, Network, Node, NodeError};
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
@@ -24,6 +24,7 @@ use crate::{
 
 pub struct Office {
     pub(crate) node: Node,
+    pub(crate) openings: Arc<Openings>,
     pub(crate) registry: Registry,
     pub(crate) books: Books,
     pub(crate) account_index: RefCell<AccountIndex>,
@@ -60,6 +61,7 @@ impl Office {
         disks: Disks,
         time: i64,
     ) -> Result<Self, OfficeError> {
+        let openings = network.openings.clone();
         let mut node = Node::open(network, policy, disks)?;
         if node.get_identity().peer != Peer::Office {
             return Err(OfficeError::NotOffice);
@@ -73,9 +75,10 @@ impl Office {
         guard.known.remove(FOUNDING_NUMBERS);
         node.set_guarded_data(guard.encode());
         node.resume_finality_monitor(time);
-        let (registry, books) = (Registry::new(node.get_replica().get_openings()), Books::default());
+        let (registry, books) = (Registry::new(&openings), Books::default());
         let mut office = Self {
             node,
+            openings,
             registry,
             books,
             account_index: RefCell::default(),

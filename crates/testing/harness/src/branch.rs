@@ -95,7 +95,7 @@ impl Branch {
         match state.find_account(driver) {
             Some(index) => (Vec::new(), index, state.get_resident_account(index).unwrap()),
             None => {
-                let account = Account::open(driver, self.log, &self.founding.network.openings);
+                let account = Account::open(driver, self.log, &*self.founding.network.openings).unwrap();
                 (vec![Operation::OpenAccount { driver }], state.count_accounts(), account)
             }
         }

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use cowbridge_ledger::{Citations, Transfer};
+use cowbridge_ledger::{Citations, Founders, Transfer};
 use cowbridge_node::{Identity, Network};
 use cowbridge_office::create_genesis;
 use cowbridge_phone::{Phone, Region};
@@ -137,8 +137,8 @@ impl Citations for Founding {
         self.network.directory.get_network()
     }
 
-    fn get_openings(&self) -> &Openings {
-        &self.network.openings
+    fn get_founders(&self) -> &dyn Founders {
+        &*self.network.openings
     }
 
     fn get_record(&self, _: RecordNumber) -> Option<PrivateRecord> {

@@ -53,7 +53,7 @@ impl UpdateObserver {
         for number in replica.get_held_records().iter().flat_map(|run| self.records.gaps(run)).flatten() {
             // For a later member, one charger cannot tell a first key from a replacement.
             if let Some(PrivateRecord::DriverKey { driver, .. }) = replica.read_private_record(number)
-                && cowbridge_ledger::Citations::get_openings(replica).get_member(driver).is_some()
+                && cowbridge_ledger::Citations::get_founders(replica).read_founder(driver).is_ok_and(|it| it.is_some())
             {
                 push_row(UpdateKind::Revocation, None, number);
             }

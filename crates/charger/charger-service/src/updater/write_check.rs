@@ -12,6 +12,7 @@ use std::path::Path;
 
 use cowbridge_charger::Charger;
 use cowbridge_fba::QuorumPolicy;
+use cowbridge_ledger::Founders;
 use cowbridge_node::{Disks, Identity, Network, StoreCheck, load_identity};
 use cowbridge_runtime::check_quorum_change;
 use cowbridge_storage::{Disk, FileDisk, MemoryDisk};
@@ -20,7 +21,7 @@ use super::trial_link::{Operation, StoreDirectory, WriteRequest};
 use crate::{ChargerConfig, Meter};
 
 pub(super) struct WriteCheck {
-    network: Network,
+    network: Network<dyn Founders>,
     identity: Identity,
     policy: QuorumPolicy,
     meter: Meter,

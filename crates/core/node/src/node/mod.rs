@@ -20,6 +20,7 @@ mod valley_status;
 mod void_requests;
 
 use cowbridge_fba::QuorumPolicy;
+use cowbridge_ledger::Founders;
 use cowbridge_protocol::Statement;
 use cowbridge_storage::Disk;
 use cowbridge_sync::{Peer, Salt, Summary};
@@ -66,8 +67,12 @@ pub struct Node {
 impl Node {
     /// Starts a node from whatever its data directory holds. Where that is behind the guard, the node recovers log by
     /// log from phones. It writes nothing before the first commit, so read-only disks do for inspection.
-    pub fn open(network: Network, policy: impl Into<QuorumPolicy>, disks: Disks) -> Result<Self, NodeError> {
-        let (identity, policy) = (load_identity(&*disks.secure)?, policy.into());
+    pub fn open(
+        network: impl Into<Network<dyn Founders>>,
+        policy: impl Into<QuorumPolicy>,
+        disks: Disks,
+    ) -> Result<Self, NodeError> {
+        let (network, identity, policy) = (network.into(), load_identity(&*disks.secure)?, policy.into());
         if identity.network != *network.directory.get_network() {
             return Err(NodeError::ForeignNetwork("secure directory"));
         }

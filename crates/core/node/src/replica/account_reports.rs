@@ -65,7 +65,7 @@ impl<'a> AccountReporter<'a> {
         let index = state.find_account(driver);
         let account = match index {
             Some(index) => state.read_account(index, self.replica).ok()?,
-            None => Account::open(driver, state.get_log(), self.replica.get_openings()),
+            None => Account::open(driver, state.get_log(), self.replica.get_founders()).ok()?,
         };
         Some(AccountRow {
             log_length: state.get_length(),
@@ -127,12 +127,13 @@ impl<'a> AccountReporter<'a> {
     /// Returns the logs in which the driver has an account or an opening balance. It scans the driver of every account, but
     /// reads no page: an evicted account of a followed log holds no credit without a grant or an opening balance there.
     pub fn list_logs_with_account(&self, driver: DriverId) -> impl Iterator<Item = ChargerId> {
+        let founder = self.replica.get_founders().read_founder(driver).ok().flatten();
         self.replica.list_log_ids().filter(move |&log| {
             let has_account = match &self.replica.logs[log].content {
                 LogContent::Applied(accounts) => accounts.get_state().find_account(driver).is_some(),
                 LogContent::Followed(followed) => followed.has_resident_account(driver),
             };
-            has_account || self.replica.get_openings().find_opening(driver, log).is_some()
+            has_account || founder.as_ref().is_some_and(|founder| founder.find_opening(log).is_some())
         })
     }
 

@@ -73,7 +73,7 @@ impl AccountTotals {
     /// Returns the opening balance plus all deposits in `log`, or `None` if the replica lacks the last deposited grant.
     pub fn read_deposited_wh(&self, log: ChargerId, replica: &Replica) -> Option<u32> {
         match self.deposit_code {
-            0 => Some(Account::open(self.driver, log, replica.get_openings()).deposited_wh),
+            0 => Some(Account::open(self.driver, log, replica.get_founders()).ok()?.deposited_wh),
             code @ ..FIRST_RECORD_CODE => Some((code - 1) as u32),
             code => match replica.read_private_record(code - FIRST_RECORD_CODE)? {
                 PrivateRecord::Grant(grant) if grant.driver == self.driver => grant.find_total(log),

@@ -40,7 +40,7 @@ use std::sync::Arc;
 
 use cowbridge_fba::{PlanId, Terms};
 use cowbridge_ledger::{
-    Chain, ChainAccess, Citations, Declarations, LogState, PageReference, Transfer, prefetch_chains,
+    Chain, ChainAccess, Citations, Declarations, Founders, LogState, PageReference, Transfer, prefetch_chains,
 };
 use cowbridge_protocol::{
     BLOCK_LENGTH, ChannelLink, ChargerId, Claim, Directory, Entry, EntryId, Hash, KeyId, LedgerFormat, LedgerKey,
@@ -86,15 +86,26 @@ use self::valley_states::ValleyStates;
 use crate::Identity;
 
 /// What the genesis file says. Cheap to clone.
-#[derive(Clone)]
-pub struct Network {
+pub struct Network<T: ?Sized = Openings> {
     pub directory: Directory,
-    pub openings: Arc<Openings>,
+    pub openings: Arc<T>,
+}
+
+impl<T: Founders + 'static> From<Network<T>> for Network<dyn Founders> {
+    fn from(Network { directory, openings }: Network<T>) -> Self {
+        Self { directory, openings }
+    }
+}
+
+impl<T: ?Sized> Clone for Network<T> {
+    fn clone(&self) -> Self {
+        Self { directory: self.directory.clone(), openings: self.openings.clone() }
+    }
 }
 
 pub struct Replica {
     directory: Directory,
-    openings: Arc<Openings>,
+    founders: Arc<dyn Founders>,
     keyring: Keyring,
     own_log: Option<ChargerId>,
     voter: Option<ChargerId>,
@@ -114,15 +125,15 @@ pub struct Replica {
 
 impl Replica {
     pub(crate) fn new(
-        mut network: Network,
+        Network { mut directory, openings: founders }: Network<dyn Founders>,
         identity: &Identity,
         key_guard: KeyGuard,
         data_disk: Box<dyn Disk>,
     ) -> Self {
         Self {
-            keyring: Keyring::open(identity, key_guard, &mut network.directory),
-            directory: network.directory,
-            openings: network.openings,
+            keyring: Keyring::open(identity, key_guard, &mut directory),
+            directory,
+            founders,
             own_log: identity.get_voter(),
             voter: identity.get_voter(),
             store_cipher: StoreCipher::new(identity),
@@ -575,8 +586,8 @@ impl Citations for Replica {
         self.directory.get_network()
     }
 
-    fn get_openings(&self) -> &Openings {
-        &self.openings
+    fn get_founders(&self) -> &dyn Founders {
+        &*self.founders
     }
 
     fn get_record(&self, number: RecordNumber) -> Option<PrivateRecord> {

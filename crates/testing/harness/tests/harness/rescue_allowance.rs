@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 
 use cowbridge_harness::{Cooperative, Founding, OPENING_WH, derive_key};
-use cowbridge_ledger::{Authorizations, Citations, Dependency, LogState, Rejection, Transfer, Violation};
+use cowbridge_ledger::{Authorizations, Citations, Dependency, Founders, LogState, Rejection, Transfer, Violation};
 use cowbridge_office::{AllowanceIssuer, Balances};
 use cowbridge_protocol::{
-    Allowance, ChargerId, DriverId, Entry, Hash, Openings, Operation, PrivateRecord, Receipt, ReceiptTerms,
-    RecordNumber, count_steps,
+    Allowance, ChargerId, DriverId, Entry, Hash, Operation, PrivateRecord, Receipt, ReceiptTerms, RecordNumber,
+    count_steps,
 };
 use cowbridge_sync::{ReceiptStatus, Refusal};
 
@@ -153,8 +153,8 @@ impl Citations for SignedAllowances {
         Founding::get_default().get_network()
     }
 
-    fn get_openings(&self) -> &Openings {
-        Founding::get_default().get_openings()
+    fn get_founders(&self) -> &dyn Founders {
+        Founding::get_default().get_founders()
     }
 
     fn get_record(&self, number: RecordNumber) -> Option<PrivateRecord> {

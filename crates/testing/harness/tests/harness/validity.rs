@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 
 use cowbridge_harness::{Founding, OPENING_WH, derive_key};
 use cowbridge_ledger::{
-    Account, Authorizations, Citations, Dependency, LogState, MAX_OPEN_SESSION_COUNT, Rejection, Transfer, Violation,
-    WRITE_BUDGET_CAPACITY,
+    Account, Authorizations, Citations, Dependency, Founders, LogState, MAX_OPEN_SESSION_COUNT, Rejection, Transfer,
+    Violation, WRITE_BUDGET_CAPACITY,
 };
 use cowbridge_protocol::Operation::{self, *};
 use cowbridge_protocol::{
     Allowance, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DecodeError, DriverId, Entry, Epoch, Grant,
-    GrantKind, Hash, LedgerFormat, MAX_AMOUNT_WH, Openings, PrivateRecord, RecordNumber, STEP_WH, SecretKey,
-    TransferOrder,
+    GrantKind, Hash, LedgerFormat, MAX_AMOUNT_WH, PrivateRecord, RecordNumber, STEP_WH, SecretKey, TransferOrder,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -28,8 +27,8 @@ impl Citations for Cited {
         Founding::get_default().get_network()
     }
 
-    fn get_openings(&self) -> &Openings {
-        Founding::get_default().get_openings()
+    fn get_founders(&self) -> &dyn Founders {
+        Founding::get_default().get_founders()
     }
 
     fn get_record(&self, number: RecordNumber) -> Option<PrivateRecord> {

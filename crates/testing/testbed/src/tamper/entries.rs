@@ -50,7 +50,8 @@ fn resolve_account(node: &Node, driver: DriverId) -> (u32, Account, Vec<Operatio
     match state.find_account(driver) {
         Some(index) => (index, state.get_resident_account(index).unwrap(), Vec::new()),
         None => {
-            let account = Account::open(driver, state.get_log(), node.get_replica().get_openings());
+            let account = Account::open(driver, state.get_log(), node.get_replica().get_founders())
+                .expect("the openings are in memory");
             (state.count_accounts(), account, vec![Operation::OpenAccount { driver }])
         }
     }
@@ -123,7 +124,8 @@ impl RepeatedTransfer {
             .map(|account| (account.driver, &node.get_identity().secret_key));
         let (driver, key) = pick_richest(accomplices.drivers.iter().map(|(driver, key)| (*driver, key)).collect())
             .or_else(|| pick_richest(victims.collect()))?;
-        let openings = replica.get_openings().get_member(driver).into_iter().flat_map(|member| &member.openings);
+        let founder = replica.get_founders().read_founder(driver).ok()?;
+        let openings = founder.iter().flat_map(|member| &member.openings);
         let usual = Vec::from_iter(openings.map(|opening| opening.charger));
         let others = replica.list_log_ids().filter(|charger| !usual.contains(charger));
         let destinations = Vec::from_iter(usual.iter().copied().chain(others).filter(|&id| id != state.get_log()));

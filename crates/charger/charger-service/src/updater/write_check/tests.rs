@@ -17,7 +17,7 @@ const DRIVER: DriverId = DriverId(0);
 pub fn create_write_check(cooperative: &Cooperative) -> WriteCheck {
     let machine = &cooperative.machines[CHARGER];
     WriteCheck {
-        network: cooperative.founding.network.clone(),
+        network: cooperative.founding.network.clone().into(),
         identity: machine.get_node().get_identity().clone(),
         policy: machine.policy.clone(),
         meter: Meter::Full { session_duration_s: 0 },

@@ -1,0 +1,83 @@
+//! The opening balances of a charger, which stay in its genesis file.
+
+use std::borrow::Cow;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use cowbridge_ledger::{Dependency, Founders};
+use cowbridge_node::{Identity, Network};
+use cowbridge_protocol::{DriverId, OpeningMember, OpeningsIndex, VerifyError};
+use cowbridge_storage::frames::FRAME_OVERHEAD;
+
+use crate::{FrameReader, GenesisFile, PortableFile, RuntimeError};
+
+/// Reads a founding member from the genesis file each time. In memory they would take 330 bytes each.
+pub struct StoredOpenings {
+    /// It stays readable if the path is replaced.
+    file: File,
+    /// Of the sealed opening balances in `file`.
+    offset: u64,
+    index: OpeningsIndex,
+}
+
+impl StoredOpenings {
+    /// Like [`GenesisFile::unseal_network`], for the genesis file at `path`.
+    pub fn open_network(path: &Path, identity: &Identity) -> Result<Network<Self>, RuntimeError> {
+        let mut reader = FrameReader::open(path, GenesisFile::KIND, GenesisFile::VERSION)?;
+        let payload_offset = reader.offset + FRAME_OVERHEAD as u64;
+        let genesis_file = reader.read_versioned(GenesisFile::decode_payload)?;
+        let directory = genesis_file.build_directory(identity)?;
+        let offset = payload_offset + genesis_file.genesis.locate_openings() as u64;
+        let index = genesis_file.genesis.index_openings(&identity.ledger_key).map_err(VerifyError::from)?;
+        Ok(Network { directory, openings: Self { file: reader.into_file(), offset, index }.into() })
+    }
+}
+
+impl Founders for StoredOpenings {
+    fn read_founder(&self, driver: DriverId) -> Result<Option<Cow<'_, OpeningMember>>, Dependency> {
+        let Some(range) = self.index.find_range(driver) else { return Ok(None) };
+        let mut bytes = vec![0; range.len()];
+        let result = self.file.read_exact_at(&mut bytes, self.offset + range.start as u64);
+        let Some(member) = result.ok().and_then(|()| self.index.unseal_member(driver, bytes)) else {
+            tracing::error!(driver = driver.0, "the genesis file is damaged; restore it, and restart the charger");
+            return Err(Dependency::Founder(driver));
+        };
+        Ok(Some(Cow::Owned(member)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cowbridge_protocol::{ChargerId, ChargerInfo, Genesis, LedgerKey, Opening, Openings, SecretKey};
+    use cowbridge_sync::Peer;
+
+    use super::*;
+    use crate::FileFormat;
+
+    #[test]
+    fn reads_every_founder_after_the_file_is_replaced_and_reports_damage_as_pending() {
+        let (secret_key, ledger_key) = (SecretKey::from([1; 32]), LedgerKey([2; 32]));
+        let key = secret_key.get_public_key();
+        let create_opening = |index: u32| Opening { charger: ChargerId(0), amount_wh: 1 << index, root: [7; 16] };
+        let create_member = |index: u32| OpeningMember { key, openings: (0..index % 20).map(create_opening).collect() };
+        let openings = Openings((0..200).map(create_member).collect());
+        let charger = ChargerInfo { name: "C".into(), key, valley: "V".into(), position: None, daily_sessions: 0.0 };
+        let genesis = Genesis::new(key, 0, vec![charger], &openings, &ledger_key);
+        let genesis_file = GenesisFile { genesis, enrolments: Vec::new() };
+        let network = *genesis_file.extract_roster().build_directory().unwrap().get_network();
+        let identity = Identity { network, peer: Peer::Charger(ChargerId(0)), secret_key, ledger_key, enrolment: None };
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("genesis");
+        genesis_file.write(&path).unwrap();
+        let stored = StoredOpenings::open_network(&path, &identity).unwrap().openings;
+        let file = File::options().write(true).open(&path).unwrap();
+        std::fs::remove_file(&path).unwrap();
+        for driver in DriverId::range(0..202).chain([DriverId::MAX]) {
+            assert_eq!(stored.read_founder(driver), openings.read_founder(driver), "driver={driver}");
+        }
+        let end = stored.offset + stored.index.find_range(DriverId(9)).unwrap().end as u64;
+        file.write_all_at(&[0; 4], end - 4).unwrap();
+        assert_eq!(stored.read_founder(DriverId(9)), Err(Dependency::Founder(DriverId(9))));
+    }
+}
