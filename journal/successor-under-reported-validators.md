@@ -23,8 +23,9 @@ plan count from the issue of the key, not from the rollout, and retiring charger
 
 **Cost.** A charger that is installed while retiring validators are needed for a quorum waits for the next plan, even if they run.
 
-**Still open.** A validator that is destroyed, but not reported or silent yet, counts as running. To wait for a signature of each would
-make every successor depend on trips to the office, and would stall under idle validators of 0.3.0.
+**Unreported losses.** To wait for a signature of each validator would make every successor depend on trips to the office. So only a set
+that has lost half of its slack to reported destructions needs a quorum of signatures from after the issue. Validators of 0.3.0, which sign
+nothing while idle, count without one.
 
-**Tests.** `new_logs.rs` of the office service, with one expected failure, and
+**Tests.** `new_logs.rs` of the office service, and
 `enrolment_that_cannot_wait_is_refused_until_a_plan_replaces_destroyed_validators`.

@@ -1,6 +1,7 @@
 """The published figures are reproducible only while a workload's name and seed give the same files."""
 
 import hashlib
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -38,6 +39,15 @@ def test_seed_determines_low_traffic_chargers_and_online_contacts(tmp_path: Path
     options = ["--chargers", 60, "--seed", 2, "--online-interval-days", 14]
     run_generator("low-traffic", tmp_path, *options).check_returncode()
     assert compute_digest(tmp_path) == "afb5d6e2f10e9eb4"
+
+
+def test_declared_road_adds_only_its_file(tmp_path: Path) -> None:
+    run_generator("closure", tmp_path, "--chargers", 20, "--seed", 2, "--declare-road", "seasonal").check_returncode()
+    assert re.fullmatch(
+        r"road,valley,closes,opens\n(pass,V\d+,172800,1987200\n)+", (tmp_path / "roads.csv").read_text()
+    )
+    (tmp_path / "roads.csv").unlink()
+    assert compute_digest(tmp_path) == EXPECTED_DIGESTS["closure"]
 
 
 def test_rejects_value_out_of_range(tmp_path: Path) -> None:

@@ -67,6 +67,9 @@ impl ReplayArguments {
         if self.slices.is_none() && !commands.iter().any(is_plan) {
             commands.push(OfficeCommand { time: 0, kind: OfficeCommandKind::DeclarePlannedSets });
         }
+        if !scenario.roads.is_empty() {
+            commands.push(OfficeCommand { time: 0, kind: OfficeCommandKind::DeclareRoads(scenario.roads.clone()) });
+        }
         Ok(commands)
     }
 

@@ -32,7 +32,7 @@ pub use checkpoints::Verdict;
 pub use consensus::{LastClaims, PlanStatus};
 pub use error::{NodeError, Unavailable};
 pub use identity::Identity;
-pub use monitor::{AbsentValidators, ChargerActivity, FinalityStatus, MAX_SIGNATURE_GAP_S, PendingEntry};
+pub use monitor::{AbsentValidators, ChargerActivity, FinalityStatus, PendingEntry, Timeouts};
 pub use node::{
     Contact, DEFAULT_MAX_APPLIED_LOG_COUNT, Disks, Durable, Event, IncompleteLog, KeyAbsence, LogStatus, MemberStatus,
     MissingEntryCause, Node, NodeStatus, Outbox, RequestCutoff, ValleyStatus, VoidRequests,

@@ -64,6 +64,19 @@ impl Season {
 }
 
 impl Road {
+    /// Ignores case and spacing.
+    pub fn has_name(&self, name: &str) -> bool {
+        normalize_spelling(&self.name) == normalize_spelling(name)
+    }
+
+    /// Returns when it closes, for people.
+    pub fn format_season(&self) -> String {
+        let Some(Season { closing_time, opening_time, is_yearly }) = self.season else { return "at any time".into() };
+        let [closes, opens] =
+            [closing_time, opening_time].map(|time| Timestamp::from_second(time).unwrap_or_default().strftime("%F"));
+        format!("from {closes} until {opens}{}", if is_yearly { ", every year" } else { "" })
+    }
+
     pub fn separates_valleys(&self, valley: &str, other: &str) -> bool {
         self.valleys.contains(valley) != self.valleys.contains(other)
     }

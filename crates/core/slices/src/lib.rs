@@ -29,5 +29,5 @@ pub use quorum_plan::{QuorumPlan, ValleySets};
 pub use roads::{
     FOUNDING_HORIZON_S, ReducedTolerance, RoadConstraint, RoadImpact, RoadSides, assess_roads, compute_flat_tolerance,
 };
-pub use traffic::{PlugIn, TrafficHistory};
+pub use traffic::{MAX_PERIOD_DAYS, PlugIn, TrafficHistory};
 pub use voting_rules::VotingRules;

@@ -12,7 +12,7 @@ use crate::{FOUNDING_HORIZON_S, RoadConstraint};
 /// A shorter history says little about delays of three days.
 const MIN_PERIOD_DAYS: i64 = 7;
 /// Older traffic is ignored, which bounds the planner's tables.
-const MAX_PERIOD_DAYS: i64 = 56;
+pub const MAX_PERIOD_DAYS: i64 = 56;
 /// So is traffic before the last this many days, if they have [`SUFFICIENT_VISIT_COUNT`] visits per charger.
 const SUFFICIENT_PERIOD_DAYS: i64 = 28;
 /// It gives a charger's rate of visits to within 7%.

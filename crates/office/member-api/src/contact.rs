@@ -63,6 +63,7 @@ async fn run_contact(api: &Api, wallet: PublicKey, socket: &mut WebSocket, deadl
     let begin_contact = || {
         ensure!(service.find_revocation(&wallet)?.is_none(), "the wallet is not enrolled");
         let permit = limits.open_permits.try_acquire().context("too many contacts at once")?;
+        service.record_online_wallet(wallet)?;
         Ok((service.begin_contact(DEFAULT_WINDOW_BYTES)?, permit))
     };
     let (mut responder, _permit) = timeout_at(deadline, limits.run_step(begin_contact)).await??;

@@ -18,6 +18,7 @@ impl Action {
                     | Self::GetValidatorPolicy(_)
                     | Self::ListFleet(_)
                     | Self::ListMemberCredit(_)
+                    | Self::ListRoads(_)
                     | Self::ListValidators(_)
                     | Self::ListPendingSessions(_)
             )

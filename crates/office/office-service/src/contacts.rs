@@ -25,6 +25,16 @@ impl OfficeService {
         Ok(OfficeResponder { service: self, contact: Arc::new(contact.into()) })
     }
 
+    /// Counts the owner of `wallet` among today's online members.
+    pub fn record_online_wallet(&self, wallet: cowbridge_protocol::PublicKey) -> Result<(), ContactError> {
+        let time = self.get_time();
+        self.run_contact_step(false, move |office| {
+            let driver = office.get_registry().map_err(convert_error)?.find_driver(&wallet);
+            driver.into_iter().for_each(|driver| office.record_online_member(driver, time));
+            Ok(())
+        })
+    }
+
     pub(crate) fn read_office<T: Send + 'static>(
         &self,
         read: impl Clone + FnOnce(&Office) -> T + Send + 'static,
@@ -98,7 +108,7 @@ mod tests {
         let (directory, roster) =
             (OfficeDirectory { path: root.path().join("office") }, root.path().join("roster.csv"));
         std::fs::write(&roster, "charger_id,valley\nA,V\nB,V\nC,V\nD,V\n").unwrap();
-        found_office(&directory, Founding { roster, history: None, votes_on_sight: false }, 0).unwrap();
+        found_office(&directory, Founding { roster, ..Founding::default() }, 0).unwrap();
         (root, OfficeService::open(directory).unwrap(), SecretKey::from([1; 32]).get_public_key())
     }
 

@@ -8,7 +8,10 @@ use cowbridge_office::create_genesis;
 use cowbridge_protocol::{ChargerId, ChargerInfo, MAX_CHARGER_COUNT, Openings, Record};
 use cowbridge_runtime::{GenesisFile, QuorumConfig, create_empty_directory, write_atomically};
 use cowbridge_scenario::{DAY_S, Visit, load_roster, load_traffic};
-use cowbridge_slices::{PlanTolerance, Tolerance, TrafficHistory, VotingRules, plan_default, write_slices};
+use cowbridge_slices::{
+    DEFAULT_VALLEY_TOLERANCE, FOUNDING_HORIZON_S, PlanTolerance, RoadConstraint, RoadImpact, Tolerance, TrafficHistory,
+    VotingRules, plan_default, write_slices,
+};
 use cowbridge_storage::FileDisk;
 use serde::Serialize;
 
@@ -16,7 +19,10 @@ use crate::directory::{
     CONFIG_FILE, DATA_DIRECTORY, OfficeDirectory, SECURE_DIRECTORY, SLICES_FILE, UNISSUED_DIRECTORY,
 };
 use crate::epoch_lease::SharedMemoryLease;
+use crate::imports::InputFile;
+use crate::roads::{preview_roads, read_roads, require_full_tolerance};
 
+#[derive(Default)]
 pub struct Founding {
     /// A CSV file of the founding chargers.
     pub roster: PathBuf,
@@ -24,6 +30,12 @@ pub struct Founding {
     pub history: Option<PathBuf>,
     /// For owners who will write their own quorum sets.
     pub votes_on_sight: bool,
+    /// A CSV file of the roads that may close.
+    pub roads: Option<PathBuf>,
+    /// Needed for a road with a lower tolerance.
+    pub accepts_risk: bool,
+    /// See [`TrafficHistory::online_interval_s`].
+    pub online_interval_s: Option<i64>,
 }
 
 #[derive(Serialize)]
@@ -33,6 +45,7 @@ pub struct FoundingReport {
     pub charger_count: usize,
     #[serde(rename = "tolerated_liars")]
     pub tolerance: Tolerance,
+    pub roads: Vec<RoadImpact>,
 }
 
 pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) -> anyhow::Result<FoundingReport> {
@@ -41,9 +54,17 @@ pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) 
     ensure!(charger_count <= MAX_CHARGER_COUNT, "charger_count={charger_count} exceeds {MAX_CHARGER_COUNT}");
     let traffic = founding.history.map(|path| load_traffic(&path, &chargers)).transpose()?;
     let visits = traffic.map_or_else(Vec::new, |traffic| traffic.visits);
+    let roads =
+        founding.roads.map(|path| read_roads(&InputFile::read(&path)?, &chargers)).transpose()?.unwrap_or_default();
+    let impacts = preview_roads(&roads, &TrafficHistory::new(&chargers, &[]), DEFAULT_VALLEY_TOLERANCE, time);
+    require_full_tolerance(roads.iter().filter(|_| !founding.accepts_risk), &impacts)?;
     let _lock = create_empty_directory(&directory.path)?;
 
-    let traffic = TrafficHistory::new(&chargers, &visits);
+    let traffic = TrafficHistory {
+        online_interval_s: founding.online_interval_s,
+        roads: RoadConstraint::select_roads(&roads, time..time + FOUNDING_HORIZON_S),
+        ..TrafficHistory::new(&chargers, &visits)
+    };
     let plan = plan_default(&traffic);
     let tolerance = PlanTolerance::compute(&plan, &traffic);
     let tolerance = tolerance.context("cannot prove quorum intersection for this roster")?.byzantine_nodes;
@@ -79,7 +100,7 @@ pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) 
     directory.create_treasury()?;
     // The identity goes last, so an interrupted run leaves no usable office.
     provision_identity(&mut FileDisk::open(&directory.path.join(SECURE_DIRECTORY))?, &identity)?;
-    Ok(FoundingReport { network: hex::encode(identity.network), charger_count, tolerance })
+    Ok(FoundingReport { network: hex::encode(identity.network), charger_count, tolerance, roads: impacts })
 }
 
 /// `visits` is sorted by time.

@@ -58,6 +58,7 @@ mod restore_copies;
 mod restore_files;
 mod restore_sources;
 pub mod retirement;
+pub mod roads;
 mod service;
 pub mod staff;
 mod trip_needs;

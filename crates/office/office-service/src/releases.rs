@@ -109,7 +109,7 @@ mod tests {
         let (directory, roster) =
             (OfficeDirectory { path: root.path().join("office") }, root.path().join("roster.csv"));
         std::fs::write(&roster, "charger_id,valley\nA,V\nB,V\nC,V\nD,V\n").unwrap();
-        found_office(&directory, Founding { roster, history: None, votes_on_sight: false }, 0).unwrap();
+        found_office(&directory, Founding { roster, ..Founding::default() }, 0).unwrap();
         let is_missing =
             |service: &OfficeService| service.call(Actor::Shell, GetPublication).unwrap().files[0].is_missing;
         let service = OfficeService::open(directory.clone()).unwrap();

@@ -302,6 +302,10 @@ define_actions! {
     Query retirement::ListLateSales,
     Command retirement::ScheduleRetirement,
 
+    Command roads::ImportRoads,
+    Command roads::ListRoads,
+    Command roads::RemoveRoad,
+
     Command staff::AddStaff,
     Command staff::ChangePassword,
     Query staff::ListStaff,

@@ -129,7 +129,7 @@ impl Command for PublishPlan {
         let is_behind = cowbridge_treasury::SessionIndex::new(&context.books.treasury)
             .is_ahead_of(context.books.office.get_node().get_replica())?;
         ensure!(!is_behind || self.slices.is_some(), LEDGER_BEHIND_MESSAGE);
-        let roster = ValidatorPlanner::new(&mut context.books.office).build_planner_roster();
+        let roster = ValidatorPlanner::new(&mut context.books.office).build_planner_roster(context.time);
         let ChosenPlan { plan, traffic, only_valleys } = self.choose_plan(context, &roster, valley_tolerance)?;
         let is_shared =
             plan.owner_valley_sets.is_empty() && plan.default_sets.iter().all(|set| *set == plan.default_sets[0]);
@@ -137,6 +137,9 @@ impl Command for PublishPlan {
         let summary = PlanSummary::new(&plan, &traffic).context("cannot prove quorum intersection")?;
         let (mut sets, office) = (roster.extract_sets(&plan), &mut context.books.office);
         sets.retain(|valley, _| only_valleys.as_ref().is_none_or(|names| names.iter().any(|name| name == valley)));
+        if self.slices.is_none() {
+            ValidatorPlanner::new(office).retain_sets_despite_roads(&mut sets, &roster, context.time);
+        }
         let has_running_quorums = sets.values().all(|set| set.is_satisfied_by(&|id| roster.is_candidate(id)));
         ensure!(!is_behind || has_running_quorums, LEDGER_BEHIND_MESSAGE);
         let node = office.get_node();
@@ -180,7 +183,7 @@ impl PublishPlan {
                 (visits, age_s)
             }
             None => {
-                let sessions = list_sessions(&context.books.treasury, PlannerRoster::get_session_times(context.time))?;
+                let sessions = list_sessions(&context.books.treasury, roster.get_session_times(context.time))?;
                 let age_s = sessions.first().map_or(0, |first| context.time - first.time_s);
                 (roster.convert_sessions(&sessions, context.time), age_s)
             }
@@ -193,8 +196,8 @@ impl PublishPlan {
         // But no session becomes final before a first plan, and none may while a valley's set has failed.
         let office = &mut context.books.office;
         let is_first_plan = ValidatorSets::new(office).list_validators().iter().any(|row| row.is_awaiting_first_plan);
-        let only_valleys =
-            (age_s < MIN_HISTORY_AGE_S && !is_first_plan).then(|| ValidatorPlanner::new(office).list_valleys_in_need());
+        let only_valleys = (age_s < MIN_HISTORY_AGE_S && !is_first_plan)
+            .then(|| ValidatorPlanner::new(office).list_valleys_in_need(context.time));
         ensure!(
             only_valleys.as_ref().is_none_or(|valleys| !valleys.is_empty()),
             "planning needs a week of past plug-ins, and the history has only visit_count={} in less time; wait for \

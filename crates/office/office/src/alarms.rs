@@ -1,14 +1,16 @@
 //! The conditions that need a person, as far as the office's ledger shows them. `docs/monitoring.md` lists them.
 
-use cowbridge_node::{FinalityStatus, MAX_SIGNATURE_GAP_S};
+use std::collections::BTreeMap;
+
+use cowbridge_node::{FinalityStatus, PendingEntry};
 use cowbridge_protocol::ChargerId;
 use cowbridge_scenario::DAY_S;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fleet, Office, Partitions, PendingLogs, ValidatorSets, ValleyValidators};
-
-/// Entries normally become final within three days of their arrival at the office.
-const MAX_PENDING_AGE_S: i64 = 5 * DAY_S;
+use crate::{
+    BlockCause, BlockedLog, BlockedLogs, Fleet, Office, PendingLogs, Roads, ValidatorSets, ValidatorStatuses,
+    ValleyValidators,
+};
 
 /// Most urgent first.
 #[derive(
@@ -18,7 +20,9 @@ const MAX_PENDING_AGE_S: i64 = 5 * DAY_S;
 #[strum(serialize_all = "snake_case")]
 pub enum AlarmKind {
     NoUpdates,
+    LogBlocked,
     FinalityStalled,
+    RoadClosed,
     ValidatorsWeakened,
     ValidatorsOverdue,
     ToleranceReduced,
@@ -84,15 +88,24 @@ pub struct OldestEntry {
     pub awaited_validators: Vec<String>,
     #[serde(default)]
     pub is_awaiting_first_plan: bool,
+    /// Whether `age_s` exceeds the time within which entries normally become final.
+    #[serde(default)]
+    pub is_overdue: bool,
+    /// A declared road that is closed between the office and the entry's charger or its awaited validators.
+    #[serde(default)]
+    pub closed_road: Option<String>,
 }
 
 impl OldestEntry {
     pub fn is_stalled(&self) -> bool {
-        self.age_s > MAX_PENDING_AGE_S
+        self.is_overdue && self.closed_road.is_none()
     }
 
     /// Names what the entry waits for.
     pub fn format_cause(&self) -> String {
+        if let Some(road) = &self.closed_road {
+            return format!("the opening of {road}");
+        }
         match self.awaited_validators.as_slice() {
             _ if self.is_awaiting_first_plan => "a first plan of its log".into(),
             [] => "entries or records that the office lacks".into(),
@@ -138,7 +151,7 @@ fn list_replacement_alarms(row: &ValleyValidators) -> impl Iterator<Item = Alarm
     row.unreplaceable.iter().map(|charger| Alarm {
         kind: AlarmKind::ValidatorsWeakened,
         subject: charger.clone(),
-        message: format!("The credit at {charger} cannot be replaced while so few validators of its log are running"),
+        message: format!("The credit at {charger} cannot be replaced while so few validators of its log are running. If they are gone for good, run `office abandon-log {charger}`"),
     })
 }
 
@@ -164,6 +177,13 @@ fn find_tolerance_alarm(row: &ValleyValidators, has_started_log: bool) -> Option
     Some(Alarm { kind: AlarmKind::ToleranceReduced, subject: row.valley.clone(), message })
 }
 
+fn find_cut_off_alarm(rows: &[ValleyValidators], statuses: &ValidatorStatuses) -> Option<Alarm> {
+    rows.iter().find(|row| !row.cut_off.is_empty() && statuses.closed_roads.is_empty())?;
+    let valley = statuses.only_heard_valley?;
+    let message = format!("The office gets updates only from {valley}, which may be cut off from the other valleys");
+    Some(Alarm { kind: AlarmKind::NoUpdates, subject: valley.into(), message })
+}
+
 #[derive(Clone, Copy)]
 pub struct AlarmMonitor<'a> {
     office: &'a Office,
@@ -176,26 +196,41 @@ impl<'a> AlarmMonitor<'a> {
 
     pub fn list_finality(self, time: i64) -> Vec<ValleyFinality> {
         let get_name = |charger| self.office.node.get_replica().get_directory().format_charger(charger);
+        let (node, statuses) = (&self.office.node, ValidatorStatuses::new(self.office, []));
+        let find_closed_road = |entry: &PendingEntry| {
+            let directory = node.get_replica().get_directory();
+            let plan = node.find_succession(entry.log)?.find_plan(node.get_replica().get_final_plan(entry.log))?;
+            let road = statuses.closed_roads.iter().find(|(_, valleys)| {
+                let is_behind = |id| directory.get_charger(id).is_some_and(|info| valleys.contains(&*info.valley));
+                is_behind(entry.log) || !plan.federation.get_own_set().is_satisfied_by(&|id| !is_behind(id))
+            });
+            road.map(|(name, _)| name.clone())
+        };
         let describe_valley = |status: FinalityStatus| ValleyFinality {
             valley: status.valley,
             pending_entry_count: status.pending_entry_count,
             oldest_entry: status.oldest_entry.map(|entry| OldestEntry {
+                closed_road: find_closed_road(&entry),
                 charger: get_name(entry.log),
                 sequence: entry.sequence,
                 age_s: (time - entry.arrival_time).max(0),
+                is_overdue: time - entry.arrival_time > node.get_typical_timeouts().get_finality_s(),
                 awaited_validators: entry.awaited_validators.into_iter().map(get_name).collect(),
                 is_awaiting_first_plan: PendingLogs::new(self.office).is_pending(entry.log),
             }),
         };
-        self.office.node.list_finality_statuses().map(describe_valley).collect()
+        node.list_finality_statuses().map(describe_valley).collect()
     }
 
     pub fn list_alarms(self, time: i64) -> Vec<Alarm> {
         let mut alarms = Vec::from_iter(self.find_isolation_alarm(time));
+        alarms.extend(self.list_blocked_log_alarms(time));
         alarms.extend(self.list_finality(time).into_iter().filter_map(ValleyFinality::find_alarm));
-        let rows = ValidatorSets::new(self.office).list_validators();
-        alarms.extend(self.find_cut_off_alarm(&rows));
-        alarms.extend(self.list_overdue_alarms());
+        let (rows, statuses) =
+            (ValidatorSets::new(self.office).list_validators(), ValidatorStatuses::new(self.office, []));
+        alarms.extend(find_cut_off_alarm(&rows, &statuses));
+        alarms.extend(self.list_road_alarms(&statuses));
+        alarms.extend(self.list_overdue_alarms(&statuses));
         for row in rows {
             alarms.extend(find_weakening_alarm(&row));
             alarms.extend(list_replacement_alarms(&row));
@@ -206,13 +241,60 @@ impl<'a> AlarmMonitor<'a> {
         alarms
     }
 
-    /// Warns of sets that would be weakened if their overdue validators became silent, which takes a week from the first
-    /// vote that they owe. If most of a set is overdue, the likelier cause is an idle region or a restore of the office.
-    fn list_overdue_alarms(self) -> impl Iterator<Item = Alarm> {
+    /// Returns one alarm for each valley with blocked logs.
+    fn list_blocked_log_alarms(self, time: i64) -> impl Iterator<Item = Alarm> {
+        let directory = self.office.node.get_replica().get_directory();
+        let mut valleys = BTreeMap::<&str, BTreeMap<BlockCause, Vec<ChargerId>>>::new();
+        for BlockedLog { log, cause } in BlockedLogs::new(self.office).list_blocked_logs(time) {
+            let valley = directory.get_charger(log).map_or("", |info| &info.valley);
+            valleys.entry(valley).or_default().entry(cause).or_default().push(log);
+        }
+        let format_names =
+            |ids: &[ChargerId]| Vec::from_iter(ids.iter().map(|&id| directory.format_charger(id))).join(", ");
+        let describe_logs = move |(cause, logs): (BlockCause, Vec<ChargerId>)| {
+            let advice = match cause {
+                BlockCause::LostValidators(ids) => format!("their validators {} are lost. Run", format_names(&ids)),
+                BlockCause::RefusedPlan(ids) => format!(
+                    "the owners of {} refuse their plan. Ask them to change follow_plans or min_plan_tolerance, or else run",
+                    format_names(&ids)
+                ),
+                BlockCause::AbsentValidators(ids) => format!(
+                    "their validators {} do not vote. Repair, install or upgrade those. If they are gone for good, run",
+                    format_names(&ids)
+                ),
+                BlockCause::Unknown => "their validators run, and do not accept them. Take a phone from the office to those chargers and their validators. If that does not help, run".into(),
+            };
+            format!("The sales at {} do not become final: {advice} `office abandon-log --blocked`", format_names(&logs))
+        };
+        valleys.into_iter().map(move |(valley, causes)| Alarm {
+            kind: AlarmKind::LogBlocked,
+            subject: valley.into(),
+            message: Vec::from_iter(causes.into_iter().map(describe_logs)).join(". "),
+        })
+    }
+
+    /// A closure within its declared dates needs nobody.
+    fn list_road_alarms(self, statuses: &ValidatorStatuses) -> Vec<Alarm> {
+        let undated = Roads::new(self.office).list_roads().into_iter().filter(|road| road.season.is_none());
+        let closed = undated.filter_map(|road| statuses.closed_roads.iter().find(|(name, _)| *name == road.name));
+        let describe_closure = |(name, valleys): &(String, std::collections::BTreeSet<&str>)| {
+            let valleys = Vec::from_iter(valleys.iter().copied()).join(", ");
+            let message = format!(
+                "{name} seems to be closed: the office no longer hears {valleys}. Sales go on. Carry a phone across if you can"
+            );
+            Alarm { kind: AlarmKind::RoadClosed, subject: name.clone(), message }
+        };
+        closed.map(describe_closure).collect()
+    }
+
+    /// Warns of sets that would be weakened if their overdue validators became silent. If most of a set is overdue, the
+    /// likelier cause is an idle region or a restore of the office.
+    fn list_overdue_alarms(self, statuses: &ValidatorStatuses) -> impl Iterator<Item = Alarm> {
         let (sets, directory) = (ValidatorSets::new(self.office), self.office.node.get_replica().get_directory());
         sets.list_installed_valleys().into_iter().filter_map(move |status| {
             let (members, absent) = (status.quorum_set.collect_nodes(), &status.absent_validators);
-            let overdue = &members & &(&absent.unconfirmed | &absent.silent);
+            let mut overdue = &members & &(&absent.unconfirmed | &absent.silent);
+            overdue.retain(|&id| !statuses.get_status(id).is_behind_closed_road);
             let is_threatened = 2 * overdue.len() <= members.len()
                 && sets.is_weakened(&status, &|id| overdue.contains(&id))
                 && !sets.is_weakened(&status, &|id| absent.silent.contains(&id));
@@ -223,26 +305,22 @@ impl<'a> AlarmMonitor<'a> {
                     overdue.len(),
                     members.len(),
                     status.valley,
-                    MAX_SIGNATURE_GAP_S / DAY_S
+                    self.office.node.get_typical_timeouts().signature_s / DAY_S
                 );
                 Alarm { kind: AlarmKind::ValidatorsOverdue, subject: status.valley, message }
             })
         })
     }
 
-    fn find_cut_off_alarm(self, rows: &[ValleyValidators]) -> Option<Alarm> {
-        rows.iter().find(|row| !row.cut_off.is_empty())?;
-        let valley = Partitions::new(self.office).find_only_heard_valley()?;
-        let message =
-            format!("The office gets updates only from {valley}, which may be cut off from the other valleys");
-        Some(Alarm { kind: AlarmKind::NoUpdates, subject: valley.into(), message })
-    }
-
     /// Without contacts, entries can wait at the chargers while none waits at the office.
     fn find_isolation_alarm(self, time: i64) -> Option<Alarm> {
         let idle_s = time - self.office.node.get_last_contact_time().or_else(|| self.find_first_issue_time())?;
         let message = format!("No phone has exchanged updates with the office for {} days", idle_s / DAY_S);
-        (idle_s > MAX_PENDING_AGE_S).then(|| Alarm { kind: AlarmKind::NoUpdates, subject: "office".into(), message })
+        (idle_s > self.office.node.get_typical_timeouts().get_finality_s()).then(|| Alarm {
+            kind: AlarmKind::NoUpdates,
+            subject: "office".into(),
+            message,
+        })
     }
 
     /// Returns `None` if no charger's key has left the office. An issue without a record counts from the founding.

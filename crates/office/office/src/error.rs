@@ -72,6 +72,10 @@ pub enum OfficeError {
         cowbridge_protocol::MAX_CHARGER_COUNT
     )]
     RosterFull,
+    #[error(
+        "roads can be declared once ledger format 4 is active; `office fleet` lists the chargers that need an upgrade"
+    )]
+    RoadsNeedFormat,
     #[error("cannot publish the plan for valley {valley:?}: {reason}")]
     InvalidPlan { valley: String, reason: String },
     #[error("cap_wh={cap_wh} for charger={charger} exceeds the limit of 2.1 GWh")]

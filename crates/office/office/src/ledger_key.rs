@@ -135,8 +135,9 @@ impl<'a> LedgerKeyChanger<'a> {
 
     /// Returns the retired validators whose exclusion would leave a log without slack.
     fn collect_needed_validators(&self) -> BTreeSet<ChargerId> {
+        let statuses = crate::ValidatorStatuses::new(self.office, []);
         let list_validators =
-            |status| Vec::from_iter(NeededSets::new(self.office, &status).list_needed_retired_validators());
+            |status| Vec::from_iter(NeededSets::new(self.office, &statuses, &status).list_needed_retired_validators());
         self.office.node.list_plan_statuses().flat_map(list_validators).collect()
     }
 

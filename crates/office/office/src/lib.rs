@@ -61,10 +61,10 @@ pub use office::{Office, create_genesis};
 pub use outstanding_receipts::{OutstandingReceipts, ReceiptWait};
 pub use pending::{DebtChange, PendingClose, PendingEntries, PendingSales, PendingSession};
 pub use planning::{
-    AutomaticPlan, ForcedStart, Installation, LogStarter, PlanReason, PlannerRoster, PlanningTask, Proposal,
-    ValidatorPlanner,
+    AutomaticPlan, BlockCause, BlockedLog, BlockedLogs, ForcedStart, Installation, LogStarter, PlanReason,
+    PlannerRoster, PlanningTask, Proposal, Roads, ValidatorPlanner,
 };
-use planning::{NeededSets, Partitions, PendingLogs, Voters};
+use planning::{Disqualification, NeededSets, PendingLogs, Presence, Standing, ValidatorStatuses};
 pub use recovery::{Conflict, RecordRecovery, RecordStatus};
 pub use registry::{IssuedGrant, Member, Registry};
 pub use release_publisher::{ReleaseContents, ReleasePublisher};

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use cowbridge_fba::{EchoRule, PlanId, QuorumSet};
 use cowbridge_node::PlanStatus;
 use cowbridge_protocol::{ChargerId, Closure, LedgerFormat, PublicRecord, RecordNumber, Statement, ValidatorPlan};
-use cowbridge_slices::REGIONAL_BYZANTINE_TOLERANCE;
+use cowbridge_slices::{REGIONAL_BYZANTINE_TOLERANCE, compute_flat_tolerance};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Destinations, Fleet, LogStarter, NeededSets, Office, OfficeError, Partitions, PendingLogs, RecordStatus, Voters,
+    Destinations, Disqualification, Fleet, LogStarter, NeededSets, Office, OfficeError, PendingLogs, Presence,
+    RecordStatus, Roads, Standing, ValidatorStatuses,
 };
 
 /// The validators of one valley's logs. All chargers are given by name.
@@ -36,7 +37,8 @@ pub struct ValleyValidators {
     pub convicted: Vec<String>,
     pub retired: Vec<String>,
     pub silent: Vec<String>,
-    /// Those whose votes are missing while the office hears only one other valley. They do not count as `silent`.
+    /// Those whose votes are missing behind a declared road that is closed, or while the office hears only one other
+    /// valley. They do not count as `silent`.
     pub cut_off: Vec<String>,
     pub retiring: Vec<String>,
     pub unissued: Vec<String>,
@@ -119,7 +121,9 @@ impl<'a> ValidatorSets<'a> {
 
     /// Omits the valleys in which no charger has been issued.
     pub fn list_validators(self) -> Vec<ValleyValidators> {
-        self.list_installed_valleys().into_iter().map(|status| self.describe_validators(status)).collect()
+        let valleys = self.list_installed_valleys();
+        let statuses = ValidatorStatuses::new(self.office, &valleys);
+        valleys.into_iter().map(|status| self.describe_validators(status, &statuses)).collect()
     }
 
     pub(crate) fn list_installed_valleys(self) -> Vec<PlanStatus> {
@@ -134,7 +138,7 @@ impl<'a> ValidatorSets<'a> {
     pub(crate) fn is_weakened(self, status: &PlanStatus, is_silent: &impl Fn(ChargerId) -> bool) -> bool {
         let set = &status.quorum_set;
         let planned_slack = set.count_blocking_nodes(&|_| false) - 1;
-        let is_lost = |id| is_silent(id) || !Voters::new(self.office).is_eligible(id);
+        let is_lost = |id| is_silent(id) || !Standing::new(self.office, id).is_eligible();
         let convicted_count =
             set.collect_nodes().iter().filter(|id| self.office.node.get_evidence().contains_key(id)).count();
         let remaining_slack = set.count_blocking_nodes(&is_lost).checked_sub(1);
@@ -151,23 +155,26 @@ impl<'a> ValidatorSets<'a> {
         counts.fold(founding_count, usize::max).min(REGIONAL_BYZANTINE_TOLERANCE)
     }
 
-    fn describe_validators(self, status: PlanStatus) -> ValleyValidators {
+    fn describe_validators(self, status: PlanStatus, statuses: &ValidatorStatuses) -> ValleyValidators {
         let (directory, set) = (self.office.node.get_replica().get_directory(), &status.quorum_set);
         let (usable, stopped): (Vec<_>, Vec<_>) =
             set.collect_nodes().into_iter().partition(|&id| self.office.node.is_in_good_standing(id));
         let (convicted, retired): (Vec<_>, Vec<_>) =
             stopped.iter().partition(|id| self.office.node.get_evidence().contains_key(id));
-        let cut_off_validators = Partitions::new(self.office).collect_cut_off_validators(&status);
         let absent = usable.iter().copied().filter(|id| status.silent_validators.contains(id));
-        let (cut_off, silent): (Vec<_>, Vec<_>) = absent.partition(|id| cut_off_validators.contains(id));
+        let (cut_off, silent): (Vec<_>, Vec<_>) =
+            absent.partition(|&id| statuses.get_presence(id, &status) == Presence::CutOff);
         let planned_slack =
             set.count_blocking_nodes(&|_| false).min(status.stop_set.count_blocking_nodes(&|_| false)) - 1;
-        let needed_sets = NeededSets::new(self.office, &status);
+        let needed_sets = NeededSets::new(self.office, statuses, &status);
         let remaining_slack = needed_sets.find_remaining_slack();
         let byzantine_tolerance = compute_byzantine_tolerance(set);
         let unretired_count = directory.list_chargers().filter(|&(id, _)| !directory.is_retired(id)).count();
         let expected_tolerance =
             self.find_expected_tolerance(&status.valley).min(unretired_count.saturating_sub(1) / 3);
+        let time = self.office.node.get_last_contact_time().unwrap_or(directory.get_roster().start_time);
+        let accepted_tolerance = Roads::new(self.office).find_accepted_tolerance(&status.valley, time);
+        let expected_tolerance = accepted_tolerance.map_or(expected_tolerance, |count| count.min(expected_tolerance));
         let list_names = |ids: &[ChargerId]| ids.iter().map(|&id| directory.format_charger(id)).collect();
         ValleyValidators {
             byzantine_tolerance,
@@ -190,7 +197,9 @@ impl<'a> ValidatorSets<'a> {
                 usable.iter().copied().filter(|&id| PendingLogs::new(self.office).is_unissued(id)),
             )),
             outdated: list_names(&Vec::from_iter(
-                usable.iter().copied().filter(|&id| Voters::new(self.office).is_outdated(id)),
+                usable.iter().copied().filter(|&id| {
+                    statuses.get_status(id).standing.disqualification == Some(Disqualification::Outdated)
+                }),
             )),
             unreplaceable: list_names(needed_sets.list_unreplaceable_logs()),
             needs_new_plan: self.is_weakened(&status, &|id| silent.contains(&id)),
@@ -264,7 +273,6 @@ impl<'a> PlanPublisher<'a> {
 }
 
 /// For a set with inner sets, this counts only those that cannot block it.
-pub(crate) fn compute_byzantine_tolerance(set: &QuorumSet) -> usize {
-    let flat_count = set.count_tolerated_members().filter(|_| set.inner_sets.is_empty());
-    flat_count.map_or_else(|| set.count_blocking_nodes(&|_| false) - 1, |count| count as usize)
+fn compute_byzantine_tolerance(set: &QuorumSet) -> usize {
+    compute_flat_tolerance(set, |_| ()).0
 }

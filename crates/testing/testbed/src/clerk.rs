@@ -131,6 +131,10 @@ impl OfficeClerk {
             .or_else(|| Some(DriverId(self.driver_indexes.iter().rfind(|(_, index)| **index == driver)?.0.0)))
     }
 
+    pub(crate) fn record_online_driver(&mut self, driver: u32, time: i64) {
+        self.find_number(driver).into_iter().for_each(|number| self.office.record_online_member(number, time));
+    }
+
     /// Enrols the driver at their first top-up. `topup_index` serves as the payment reference.
     pub fn top_up(
         &mut self,

@@ -236,6 +236,7 @@ impl Simulation<'_> {
                     &mut self.online_metrics.lock(),
                     &mut |request, plan| self.clerk.lock().answer_wallet(request, plan, time),
                 )?;
+                self.clerk.lock().record_online_driver(contact.driver, time);
                 host_office_contact(&mut self.clerk.lock().office, time, |radio| {
                     self.drivers[contact.driver as usize].lock().contact_office(
                         contact,

@@ -7,7 +7,7 @@ use cowbridge_office::{
     ValidatorSets,
 };
 use cowbridge_protocol::{ChargerId, ChargerInfo, SecretKey, SoftwareVersion};
-use cowbridge_scenario::{DAY_S, Fault, FaultKind, Scenario};
+use cowbridge_scenario::{DAY_S, Fault, FaultKind, Road, Scenario};
 use cowbridge_slices::ValleySets;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -47,6 +47,7 @@ pub enum OfficeCommandKind {
     /// Declares the quorum sets to be the planner's, as after `office init`, so that the office keeps them fit by itself.
     /// Otherwise they count as written by hand. It stands for the whole run.
     DeclarePlannedSets,
+    DeclareRoads(Vec<Road>),
     /// Publishes random bytes as a release, which chargers relay and never install.
     PublishRelease {
         byte_count: u32,
@@ -124,6 +125,7 @@ impl Treasurer {
                     let plans = ValidatorSets::new(office).draft_plans(&sets, *is_regional)?;
                     PlanPublisher::new(office).publish_plans(plans, time)?;
                 }
+                OfficeCommandKind::DeclareRoads(roads) => office.declare_roads(roads, false, time)?,
                 OfficeCommandKind::ForceClosure => {
                     PlanPublisher::new(office).close_plans(true, time)?;
                     let is_plan = |later: &OfficeCommand| matches!(later.kind, OfficeCommandKind::PublishPlan { .. });

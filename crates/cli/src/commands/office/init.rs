@@ -2,12 +2,15 @@
 
 use std::path::PathBuf;
 
-use cowbridge_office_service::OfficeDirectory;
+use anyhow::Context;
 use cowbridge_office_service::founding::{Founding, FoundingReport, found_office};
+use cowbridge_office_service::imports::InputFile;
+use cowbridge_office_service::roads::ImportRoads;
 use cowbridge_runtime::get_unix_time;
 
 use super::output::Output;
-use super::start_spinner;
+use super::{Client, start_spinner};
+use crate::commands::planner_inputs::PlannerArguments;
 
 const ALLOWANCE_CHOICE: &str = "
 Decide whether chargers may lend. For now, each sells only the credit that a driver has placed there: the cooperative
@@ -24,19 +27,35 @@ pub struct Arguments {
     /// Found the cooperative without an echo rule, for owners who will write their own quorum sets
     #[arg(long = "vote-on-sight")]
     votes_on_sight: bool,
+    #[command(flatten)]
+    planner: PlannerArguments,
+    /// Sign the lower tolerances in the column tolerated_liars of --roads
+    #[arg(long = "accept-risk", requires = "roads")]
+    accepts_risk: bool,
 }
 
 pub fn run_command(
-    directory: &OfficeDirectory,
-    Arguments { roster, history, votes_on_sight }: Arguments,
+    client: &Client,
+    Arguments { roster, history, votes_on_sight, planner, accepts_risk }: Arguments,
 ) -> anyhow::Result<Output> {
-    let _spinner = start_spinner("planning quorum sets and generating keys");
-    let report = found_office(directory, Founding { roster, history, votes_on_sight }, get_unix_time())?;
-    let FoundingReport { network, charger_count, tolerance } = &report;
+    let (directory, spinner) = (client.get_directory()?, start_spinner("planning quorum sets and generating keys"));
+    let (online_interval_s, roads) = (planner.get_online_interval_s(), planner.roads);
+    let founding = Founding { roster, history, votes_on_sight, roads: roads.clone(), accepts_risk, online_interval_s };
+    let report = found_office(directory, founding, get_unix_time())?;
+    drop(spinner);
+    if let Some(path) = roads.filter(|_| !report.roads.is_empty()) {
+        let result = InputFile::read(&path).and_then(|file| client.call(ImportRoads { file, accepts_risk }));
+        result.context("the cooperative is founded, but its roads are not signed; run `office roads import`")?;
+    }
+    let FoundingReport { network, charger_count, tolerance, roads } = &report;
+    let impacts = String::from_iter(roads.iter().map(|impact| format!("\n{impact}")));
     let roster_path = directory.get_roster_path();
     let lines = [
         format!("Founded cooperative {} with {charger_count} chargers in {}", &network[..16], directory.path.display()),
-        format!("Liars tolerated: {} against splitting, {} against blocking", tolerance.splitting, tolerance.blocking),
+        format!(
+            "Liars tolerated: {} against splitting, {} against blocking{impacts}",
+            tolerance.splitting, tolerance.blocking
+        ),
         format!("Give {} to drivers. Run `office enroll-charger` as you install each charger.", roster_path.display()),
         "Set up `office mirror` and `office backup`, and keep the output of `office passphrase` on paper.".into(),
         ALLOWANCE_CHOICE.into(),

@@ -22,6 +22,7 @@ mod recovery;
 mod releases;
 mod replace_charger;
 mod report;
+mod roads;
 mod serve;
 mod staff;
 mod validators;
@@ -86,6 +87,9 @@ enum Command {
     /// Show or change the chargers that validate each valley's logs
     #[command(subcommand)]
     Validators(validators::Command),
+    /// Show or declare the roads that may close, so that validator sets stay on one side of them
+    #[command(subcommand)]
+    Roads(roads::Command),
     #[command(flatten)]
     Backup(backup::Command),
     #[command(flatten)]
@@ -140,7 +144,7 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
     let client =
         &Client { office: OfficeClient { directory: OfficeDirectory { path: directory } }, is_dry_run: dry_run };
     let output = match command {
-        Command::Init(arguments) => init::run_command(client.get_directory()?, arguments)?,
+        Command::Init(arguments) => init::run_command(client, arguments)?,
         Command::EnrollCharger(arguments) => enroll_charger::run_command(client, arguments)?,
         Command::ReplaceCharger(arguments) => replace_charger::run_command(client, arguments)?,
         Command::Serve(arguments) => match serve::run_server(client.get_directory()?, arguments, json)? {},
@@ -159,6 +163,7 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
         Command::Bank(command) => bank::run_command(client, command)?,
         Command::Staff(command) => staff::run_command(client, command)?,
         Command::Validators(command) => validators::run_command(client, command)?,
+        Command::Roads(command) => roads::run_command(client, command)?,
         Command::Backup(command) => backup::run_command(client, command)?,
         Command::Recovery(command) => recovery::run_command(client, command)?,
     };

@@ -7,11 +7,9 @@ use cowbridge_protocol::{ChargerId, Scope};
 use cowbridge_sync::StatementCache;
 use serde::{Deserialize, Serialize};
 
+use super::timeouts::{TimeoutTable, Timeouts};
 use crate::Replica;
 
-/// Updates normally reach the office within three days. Validators behind a closed road must all be overdue before the
-/// first ones are silent, which is a week after a lag that may precede the closure.
-pub const MAX_SIGNATURE_GAP_S: i64 = 4 * 86_400;
 /// After an outage of the office, all chargers but the first are overdue for a few contacts. That is no absence.
 const MIN_ABSENCE_S: i64 = 86_400;
 
@@ -24,7 +22,7 @@ pub struct ChargerActivity {
     pub statement_minute: Option<u32>,
     /// When either last grew by a signature that was recent.
     pub signature_time: i64,
-    /// When another charger's signature first arrived more than four days after `signature_time`. So an office that
+    /// When another charger's signature first arrived more than [`Timeouts::signature_s`] after `signature_time`. So an office that
     /// hears nothing suspects nobody.
     pub overdue_time: Option<i64>,
     /// When a signature last arrived after the charger had been overdue for a day.
@@ -33,8 +31,8 @@ pub struct ChargerActivity {
 
 impl ChargerActivity {
     /// Returns the row of a charger of which no recent signature is known at `time`.
-    fn new_overdue(time: i64) -> Self {
-        let (signature_time, overdue_time) = (time - MAX_SIGNATURE_GAP_S - 1, Some(time));
+    fn new_overdue(time: i64, timeouts: Timeouts) -> Self {
+        let (signature_time, overdue_time) = (time - timeouts.signature_s - 1, Some(time));
         Self { log_length: 0, statement_minute: None, signature_time, overdue_time, return_time: None }
     }
 
@@ -69,6 +67,8 @@ pub(super) struct ActivityTable {
     pub details: ActivityDetails,
     #[serde(skip)]
     pub has_unsaved_consent: bool,
+    #[serde(skip)]
+    pub timeouts: TimeoutTable,
 }
 
 impl ActivityTable {
@@ -86,7 +86,9 @@ impl ActivityTable {
     /// If the table has missed signatures, takes each charger without a row for overdue.
     fn add_missing_rows(&mut self, replica: &Replica, time: i64) {
         for (id, _) in replica.get_directory().list_chargers().filter(|_| self.has_missed_signatures) {
-            self.rows.entry(id).or_insert(ChargerActivity::new_overdue(time));
+            self.rows
+                .entry(id)
+                .or_insert(ChargerActivity::new_overdue(time, self.timeouts.get_timeouts(id, replica.get_directory())));
         }
     }
 
@@ -104,22 +106,24 @@ impl ActivityTable {
     }
 
     pub fn record_signatures(&mut self, replica: &Replica, statements: &StatementCache, time: i64) {
-        let mut has_new_signature = false;
+        let mut signers = Vec::new();
         self.add_missing_rows(replica, time);
         for (id, _) in replica.get_directory().list_chargers() {
             let statement = statements.get_statement(id, Scope::Primary);
-            has_new_signature |= self.record_position(id, statement.map(|it| it.counter), replica, time);
+            signers.extend(self.record_position(id, statement.map(|it| it.counter), replica, time).then_some(id));
             if let Some(statement) = statement {
                 self.store_plan_consent(id, statement.counter, statement.extensions.read_plan_consent());
             }
         }
-        for activity in self.rows.values_mut() {
-            // The clock can be set back.
-            let max_age_s = if activity.overdue_time.is_some() { MAX_SIGNATURE_GAP_S + 1 } else { 0 };
+        self.timeouts.record_arrivals(&signers, replica.get_directory(), time);
+        for (&id, activity) in &mut self.rows {
+            let timeout_s = self.timeouts.get_timeouts(id, replica.get_directory()).signature_s;
+            // The clock can be set back, and the timeout can grow.
+            let max_age_s = if activity.overdue_time.is_some() { timeout_s + 1 } else { 0 };
             activity.signature_time = activity.signature_time.min(time - max_age_s);
             activity.return_time = activity.return_time.filter(|&return_time| return_time <= time);
-            if has_new_signature {
-                let is_overdue = time - activity.signature_time > MAX_SIGNATURE_GAP_S;
+            if !signers.is_empty() {
+                let is_overdue = time - activity.signature_time > timeout_s;
                 activity.overdue_time = is_overdue.then(|| activity.overdue_time.unwrap_or(time).min(time));
             }
         }
@@ -129,7 +133,8 @@ impl ActivityTable {
     fn record_position(&mut self, id: ChargerId, counter: Option<u32>, replica: &Replica, time: i64) -> bool {
         let (previous, log) = (self.rows.get(&id).copied(), replica.get_log(id));
         let old_position = previous.map_or((0, None), |activity| (activity.log_length, activity.statement_minute));
-        let is_absent = previous.is_some_and(|activity| time - activity.signature_time > MAX_SIGNATURE_GAP_S);
+        let timeout_s = self.timeouts.get_timeouts(id, replica.get_directory()).signature_s;
+        let is_absent = previous.is_some_and(|activity| time - activity.signature_time > timeout_s);
         // Only a checked entry has a date. A repair can shorten the log, and a restart drops the statements.
         let length = if is_absent { log.get_checked() } else { log.get_held() };
         let (log_length, statement_minute) = (old_position.0.max(length), old_position.1.max(counter));
@@ -144,7 +149,7 @@ impl ActivityTable {
         let delays_s = minutes.into_iter().flatten().map(|minute| time - start_time - 60 * i64::from(minute));
         let delay_s = delays_s.min_by_key(|delay_s| delay_s.abs()).unwrap_or_default();
         let activity = match previous {
-            Some(activity) if is_absent && !self.confirm_return(id, delay_s, time) => {
+            Some(activity) if is_absent && !self.confirm_return(id, delay_s, timeout_s, time) => {
                 ChargerActivity { log_length, statement_minute, ..activity }
             }
             _ => {
@@ -162,17 +167,17 @@ impl ActivityTable {
     /// Returns whether a signature that arrives `delay_s` after its date shows that the absent charger `id` runs. A late
     /// phone and a restored office's download bring old signatures too. Under a wrong clock further ones keep arriving,
     /// and their delay does not fall, as it does in a download.
-    fn confirm_return(&mut self, id: ChargerId, delay_s: i64, time: i64) -> bool {
-        if delay_s.abs() <= MAX_SIGNATURE_GAP_S {
+    fn confirm_return(&mut self, id: ChargerId, delay_s: i64, timeout_s: i64, time: i64) -> bool {
+        if delay_s.abs() <= timeout_s {
             self.details.misdated_signatures.remove(&id);
             return true;
         }
         let signature = MisdatedSignature { arrival_time: time, delay_s };
         let first = self.details.misdated_signatures.entry(id).or_insert(signature);
-        if delay_s < first.delay_s - MAX_SIGNATURE_GAP_S || time < first.arrival_time {
+        if delay_s < first.delay_s - timeout_s || time < first.arrival_time {
             *first = signature;
         }
-        time - first.arrival_time > MAX_SIGNATURE_GAP_S
+        time - first.arrival_time > timeout_s
     }
 
     pub fn find_last_signature_time(&self) -> Option<i64> {

@@ -4,20 +4,24 @@
 //! Every time is the office's own, so no charger's clock can hide or invent a stall. See `journal/alarms.md`.
 
 mod charger_activity;
+mod online_members;
 mod pending_entries;
+mod timeouts;
 mod validator_lags;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_fba::{PlanConsent, PlanId};
-use cowbridge_protocol::{ChargerId, Side};
+use cowbridge_protocol::{ChargerId, DriverId, Side};
 use cowbridge_storage::{Disk, StorageError, load_value, save_value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::charger_activity::ActivityTable;
-pub use self::charger_activity::{ChargerActivity, MAX_SIGNATURE_GAP_S};
+pub use self::charger_activity::ChargerActivity;
+use self::online_members::OnlineMembers;
 use self::pending_entries::PendingEntries;
+pub use self::timeouts::Timeouts;
 use self::validator_lags::ValidatorLags;
 use crate::Replica;
 use crate::consensus::{Committee, Consensus};
@@ -28,6 +32,8 @@ const MONITOR_FILE: &str = "finality-monitor";
 const MONITOR_VERSION: u16 = 3;
 const DETAILS_FILE: &str = "finality-monitor-details";
 const DETAILS_VERSION: u16 = 1;
+const TRAFFIC_FILE: &str = "finality-monitor-traffic";
+const TRAFFIC_VERSION: u16 = 1;
 const SAVE_INTERVAL_S: u64 = 3_600;
 /// The sides in the order in which a validator reaches them.
 const PHASES: [Side; Side::COUNT] = [Side::Echoed, Side::Voted, Side::Ratified, Side::Accepted];
@@ -52,7 +58,7 @@ pub struct PendingEntry {
 /// The validators of one valley, under any plan that is in use, whose votes the office lacks. Empty at a charger.
 #[derive(Clone, Debug, Default)]
 pub struct AbsentValidators {
-    /// They have not backed entries which the office has held for a week of traffic.
+    /// They have not backed entries which the office has held for [`Timeouts::get_silence_s`] of traffic.
     pub silent: BTreeSet<ChargerId>,
     /// They owe a vote and their signatures are overdue, or the office has yet to learn anything about validators.
     pub unconfirmed: BTreeSet<ChargerId>,
@@ -63,6 +69,8 @@ pub(crate) struct FinalityMonitor {
     pending_entries: PendingEntries,
     lags: ValidatorLags,
     activities: ActivityTable,
+    #[serde(skip)]
+    online_members: OnlineMembers,
     #[serde(skip)]
     has_unsaved_contact: bool,
     #[serde(skip)]
@@ -124,13 +132,14 @@ impl FinalityMonitor {
     pub fn open(disk: &dyn Disk) -> Result<Self, StorageError> {
         let mut monitor: Self = load_or_default(disk, MONITOR_FILE, MONITOR_VERSION)?;
         monitor.activities.details = load_or_default(disk, DETAILS_FILE, DETAILS_VERSION)?;
+        (monitor.activities.timeouts, monitor.online_members) = load_or_default(disk, TRAFFIC_FILE, TRAFFIC_VERSION)?;
         Ok(monitor)
     }
 
     /// `time` is that of the start.
     pub fn resume(&mut self, replica: &Replica, time: i64) {
         let last_time = self.get_last_contact_time().unwrap_or(replica.get_directory().get_roster().start_time);
-        if (time - last_time).abs() > MAX_SIGNATURE_GAP_S {
+        if (time - last_time).abs() > self.get_typical_timeouts().signature_s {
             self.activities.mark_outdated(replica, time);
         }
     }
@@ -138,7 +147,7 @@ impl FinalityMonitor {
     pub fn record_contact(&mut self, consensus: &Consensus, replica: &Replica, evidence: &EvidenceStore, time: i64) {
         self.pending_entries.record_arrivals(replica, time);
         if let Some(signature_time) = self.activities.find_last_signature_time() {
-            self.lags.skip_idle_time(signature_time, time);
+            self.lags.skip_idle_time(signature_time, self.get_typical_timeouts(), time);
         }
         self.activities.record_signatures(replica, consensus.get_statements(), time);
         self.lags.record_contact(consensus.list_committees(), replica, evidence, &self.activities, time);
@@ -154,6 +163,7 @@ impl FinalityMonitor {
         if std::mem::take(&mut self.has_unsaved_contact) {
             (self.save_time, self.activities.has_unsaved_consent) = (Some(time), false);
             save_value(disk, DETAILS_FILE, DETAILS_VERSION, &self.activities.details)?;
+            save_value(disk, TRAFFIC_FILE, TRAFFIC_VERSION, &(&self.activities.timeouts, &self.online_members))?;
             save_value(disk, MONITOR_FILE, MONITOR_VERSION, self)?;
         }
         Ok(())
@@ -165,6 +175,22 @@ impl FinalityMonitor {
 
     pub fn get_charger_activities(&self) -> &BTreeMap<ChargerId, ChargerActivity> {
         self.activities.get_rows()
+    }
+
+    pub fn get_typical_timeouts(&self) -> Timeouts {
+        self.activities.timeouts.get_typical_timeouts()
+    }
+
+    pub fn get_timeouts(&self, charger: ChargerId, replica: &Replica) -> Timeouts {
+        self.activities.timeouts.get_timeouts(charger, replica.get_directory())
+    }
+
+    pub fn record_online_member(&mut self, driver: DriverId, time: i64) {
+        self.online_members.record_member(driver, time);
+    }
+
+    pub fn count_daily_online_members(&self, time: i64) -> f64 {
+        self.online_members.compute_daily_count(time)
     }
 
     pub fn get_plan_consents(&self) -> &BTreeMap<ChargerId, PlanConsent> {
@@ -187,7 +213,10 @@ impl FinalityMonitor {
             }
             None => BTreeSet::new(),
         };
-        AbsentValidators { silent: self.lags.collect_silent_validators(committee, replica), unconfirmed }
+        AbsentValidators {
+            silent: self.lags.collect_silent_validators(committee, replica, &self.activities.timeouts),
+            unconfirmed,
+        }
     }
 
     pub fn get_status(&self, committee: &Committee, replica: &Replica, evidence: &EvidenceStore) -> FinalityStatus {
@@ -198,12 +227,23 @@ impl FinalityMonitor {
         FinalityStatus {
             valley: valley.name.clone(),
             pending_entry_count: logs.clone().map(count_pending).sum(),
-            oldest_entry: logs.filter_map(find_arrival).min().map(|(arrival_time, log)| PendingEntry {
-                log,
-                sequence: replica.get_final_length(log),
-                arrival_time,
-                awaited_validators: list_awaited_validators(committee, replica, log),
-            }),
+            oldest_entry: logs
+                .filter_map(find_arrival)
+                .min()
+                .and_then(|(_, log)| self.find_pending_entry(log, committee, replica)),
         }
+    }
+
+    pub fn find_arrival_time(&self, log: ChargerId, replica: &Replica) -> Option<i64> {
+        self.pending_entries.find_oldest_arrival_time(log, replica)
+    }
+
+    fn find_pending_entry(&self, log: ChargerId, committee: &Committee, replica: &Replica) -> Option<PendingEntry> {
+        Some(PendingEntry {
+            log,
+            sequence: replica.get_final_length(log),
+            arrival_time: self.find_arrival_time(log, replica)?,
+            awaited_validators: list_awaited_validators(committee, replica, log),
+        })
     }
 }

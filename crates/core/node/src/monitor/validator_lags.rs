@@ -7,13 +7,13 @@ use cowbridge_protocol::{ChargerId, Side};
 use serde::{Deserialize, Serialize};
 
 use super::charger_activity::ActivityTable;
-use super::{MAX_SIGNATURE_GAP_S, get_greatest_claims};
+use super::get_greatest_claims;
+use super::timeouts::{TimeoutTable, Timeouts};
 use crate::Replica;
 use crate::consensus::Committee;
 use crate::evidence::EvidenceStore;
 use crate::replica::LANE_COUNT;
 
-const SILENCE_S: i64 = 7 * 86_400;
 /// After an outage of the office every validator seems silent, until phones have brought their statements. So a
 /// blocking set is silent only if it was already overdue this many contacts ago.
 const CONFIRMING_CONTACT_COUNT: usize = 3;
@@ -60,11 +60,11 @@ fn collect_validators(plans: &[PlanFederation]) -> BTreeSet<ChargerId> {
 }
 
 impl ValidatorLags {
-    /// Stops all lags for as much of the period before `time` as is over four days after `last_signature_time`. While
-    /// no phone visits any charger, a validator cannot vote.
-    pub fn skip_idle_time(&mut self, last_signature_time: i64, time: i64) {
+    /// Stops all lags for as much of the period before `time` as is a timeout after `last_signature_time`. While no
+    /// phone visits any charger, a validator cannot vote.
+    pub fn skip_idle_time(&mut self, last_signature_time: i64, timeouts: Timeouts, time: i64) {
         let Some(last_contact_time) = self.get_last_contact_time() else { return };
-        let idle_s = (time - last_contact_time.max(last_signature_time + MAX_SIGNATURE_GAP_S)).max(0);
+        let idle_s = (time - last_contact_time.max(last_signature_time + timeouts.signature_s)).max(0);
         let start_times = self.lags.values_mut().flat_map(BTreeMap::values_mut).map(|lag| &mut lag.start_time);
         start_times.chain(&mut self.contact_times).for_each(|earlier_time| *earlier_time += idle_s);
     }
@@ -130,10 +130,16 @@ impl ValidatorLags {
 
     /// Covers every plan of `committee`. It judges as of the latest contacts: the time without any says nothing about
     /// validators.
-    pub fn collect_silent_validators(&self, committee: &Committee, replica: &Replica) -> BTreeSet<ChargerId> {
+    pub fn collect_silent_validators(
+        &self,
+        committee: &Committee,
+        replica: &Replica,
+        timeouts: &TimeoutTable,
+    ) -> BTreeSet<ChargerId> {
+        let get_silence_s = |id| timeouts.get_timeouts(id, replica.get_directory()).get_silence_s();
         let collect_overdue = |time: Option<&i64>| {
             let lags = self.find_lags(committee, replica).into_iter().flatten();
-            let overdue = lags.filter(|(_, lag)| time.is_some_and(|time| time - lag.start_time > SILENCE_S));
+            let overdue = lags.filter(|&(&id, lag)| time.is_some_and(|time| time - lag.start_time > get_silence_s(id)));
             BTreeSet::from_iter(overdue.map(|(&validator, _)| validator))
         };
         let (set, overdue) = (committee.get_federation().get_own_set(), collect_overdue(self.contact_times.back()));

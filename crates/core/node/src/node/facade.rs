@@ -143,6 +143,30 @@ impl Node {
         self.monitor.get_charger_activities()
     }
 
+    /// Returns when the first entry of `log` that is not final reached the office.
+    pub fn find_pending_arrival_time(&self, log: ChargerId) -> Option<i64> {
+        self.monitor.find_arrival_time(log, &self.replica)
+    }
+
+    /// Returns how long the office waits for the median charger.
+    pub fn get_typical_timeouts(&self) -> crate::Timeouts {
+        self.monitor.get_typical_timeouts()
+    }
+
+    /// They are at least the typical ones.
+    pub fn get_timeouts(&self, charger: ChargerId) -> crate::Timeouts {
+        self.monitor.get_timeouts(charger, &self.replica)
+    }
+
+    /// For the office: notes a contact with the phone of `driver` over the internet.
+    pub fn record_online_member(&mut self, driver: cowbridge_protocol::DriverId, time: i64) {
+        self.monitor.record_online_member(driver, time);
+    }
+
+    pub fn count_daily_online_members(&self, time: i64) -> f64 {
+        self.monitor.count_daily_online_members(time)
+    }
+
     /// Returns the consents that statements have declared to the office, other than the default. Empty at a charger.
     pub fn get_plan_consents(&self) -> &BTreeMap<ChargerId, cowbridge_fba::PlanConsent> {
         self.monitor.get_plan_consents()

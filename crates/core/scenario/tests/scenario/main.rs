@@ -1,3 +1,4 @@
 mod files;
 mod generate;
 mod import;
+mod roads;

@@ -3,6 +3,7 @@ mod files;
 mod known_issues;
 mod limit;
 mod nearby;
+mod online;
 mod plans;
 mod random_systems;
 mod roads;

@@ -13,6 +13,7 @@ pub mod payments;
 pub mod policies;
 pub mod prices;
 pub mod recovery;
+pub mod roads;
 pub mod staff;
 pub mod transfers;
 
@@ -86,6 +87,9 @@ pub const OPERATIONS: &[&Operation] = &[
     &recovery::RECORD_LOST_TRANSFER,
     &recovery::RELEASE_ALL_PAYMENTS,
     &recovery::RESUME,
+    &roads::DECLARE_ROAD,
+    &roads::IMPORT_ROADS,
+    &roads::REMOVE_ROAD,
     &staff::ADD_STAFF,
     &staff::CHANGE_PASSWORD,
     &staff::RESET_PASSWORD,

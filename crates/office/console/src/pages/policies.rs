@@ -2,6 +2,7 @@
 
 use cowbridge_office::AlarmKind;
 use cowbridge_office_service::allowance::ListAllowances;
+use cowbridge_office_service::roads::ListRoads;
 use cowbridge_office_service::validators::{GetValidatorPolicy, ListValidators, ValleyValidators};
 use cowbridge_treasury::Paged;
 use maud::html;
@@ -12,6 +13,7 @@ use crate::operations::policies::{
     CLOSE_PLANS, DISABLE_AUTOMATIC_PLANS, ENABLE_AUTOMATIC_PLANS, PLAN_ALLOWANCES, PUBLISH_PLAN, REVOKE_ALLOWANCES,
     SIGN_ALLOWANCES,
 };
+use crate::operations::roads::{DECLARE_ROAD, IMPORT_ROADS, REMOVE_ROAD, render_roads};
 use crate::view::View;
 use crate::widgets::{
     Severity, render_badge, render_cells, render_charger_link, render_pager, render_table, render_tile,
@@ -80,12 +82,18 @@ pub fn render_validators(view: &View) -> anyhow::Result<Page> {
     let body = html! {
         p { "Validators are the chargers whose votes make a valley's sales final." }
         section { (render_table(columns, valleys.iter().map(describe_valley), "There is no valley.")) }
+        @for alarm in health.alarms.iter().filter(|alarm| alarm.kind == AlarmKind::LogBlocked) { p.alert { (alarm.message) } }
+        section {
+            h2 { "Roads that may close" }
+            (render_roads(&view.query(ListRoads)?, |road| REMOVE_ROAD.render_labelled_button(view, "Remove", &[("road", road)])))
+        }
     };
     let toggle =
         if view.query(GetValidatorPolicy)?.is_automatic { DISABLE_AUTOMATIC_PLANS } else { ENABLE_AUTOMATIC_PLANS };
     let actions = html! {
         (PUBLISH_PLAN.render_button(view, &[]))
         (toggle.render_button(view, &[]))
+        @for operation in [DECLARE_ROAD, IMPORT_ROADS] { (operation.render_button(view, &[])) }
         @if valleys.iter().any(|valley| valley.has_earlier_open_plan) { (CLOSE_PLANS.render_button(view, &[])) }
     };
     Ok(Page::new("Validators", body).with_actions(actions))

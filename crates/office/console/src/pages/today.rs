@@ -183,7 +183,8 @@ impl TaskList<'_> {
                 | AlarmKind::LateSales
                 | AlarmKind::ChargerDiskLow
                 | AlarmKind::ChargerBacklog => continue,
-                AlarmKind::NoUpdates | AlarmKind::FinalityStalled => "/network",
+                AlarmKind::NoUpdates | AlarmKind::FinalityStalled | AlarmKind::RoadClosed => "/network",
+                AlarmKind::LogBlocked => "/validators",
                 AlarmKind::RetirementDelayed => "/proofs",
                 AlarmKind::PaidTwice => "/payouts",
                 AlarmKind::DutyFailed | AlarmKind::NoMirror | AlarmKind::PassphraseUnseen => "/audit",

@@ -46,7 +46,7 @@ impl Fixture {
             (OfficeDirectory { path: root.path().join("office") }, root.path().join("roster.csv"));
         let rows = String::from_iter((0..6).map(|index| format!("C{index},V,46.8{index},9.3\n")));
         fs::write(&roster, format!("charger_id,valley,latitude,longitude\n{rows}")).unwrap();
-        found_office(&directory, Founding { roster, history: None, votes_on_sight: false }, TIME).unwrap();
+        found_office(&directory, Founding { roster, ..Founding::default() }, TIME).unwrap();
         fs::write(directory.path.join("app.toml"), "url = 'http://localhost'\nlisten = '127.0.0.1:0'\n").unwrap();
         let config = from_value(json!({ "url": "http://localhost", "listen": "127.0.0.1:0" })).unwrap();
         let service = Arc::new(OfficeService::open_with_clock(directory, Box::new(|| TIME)).unwrap());

@@ -92,7 +92,7 @@ impl Cooperative {
             (OfficeDirectory { path: root.path().join("office") }, root.path().join("roster.csv"));
         let rows = String::from_iter((0..CHARGER_COUNT).map(|index| format!("C{index},V,46.8{index},9.3\n")));
         fs::write(&roster, format!("charger_id,valley,latitude,longitude\n{rows}{extra_rows}")).unwrap();
-        found_office(&directory, Founding { roster, history: None, votes_on_sight: false }, START_TIME).unwrap();
+        found_office(&directory, Founding { roster, ..Founding::default() }, START_TIME).unwrap();
         let region = Region::new(RosterFile::read(&directory.get_roster_path()).unwrap().build_directory().unwrap());
         let (service, office_clock_error_s, chargers, phones) = Default::default();
         let mut this =

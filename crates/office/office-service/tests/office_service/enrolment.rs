@@ -24,7 +24,7 @@ fn found_without_chargers() -> Cooperative {
     let mut cooperative = Cooperative::new(1);
     cooperative.service = None;
     fs::remove_dir_all(cooperative.get_path("office")).unwrap();
-    let founding = Founding { roster: cooperative.get_path("roster.csv"), history: None, votes_on_sight: false };
+    let founding = Founding { roster: cooperative.get_path("roster.csv"), ..Founding::default() };
     found_office(&cooperative.get_directory(), founding, 0).unwrap();
     cooperative.restart_office();
     cooperative

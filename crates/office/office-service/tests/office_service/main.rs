@@ -38,6 +38,7 @@ mod reserves;
 mod restored_files;
 mod retirements;
 mod reused_references;
+mod roads;
 mod simulated_bank;
 mod snapshots;
 mod status_reports;

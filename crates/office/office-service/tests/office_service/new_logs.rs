@@ -134,15 +134,18 @@ fn successor_does_not_start_under_a_destroyed_set_that_was_written_by_hand() {
     assert!(finalize_sales(&mut cooperative, &[successor, 0, 2]));
 }
 
-/// Validators of release 0.3.0 sign nothing while there are no entries, and neither do these without a contact.
 #[test]
-fn successor_starts_at_once_under_idle_validators() {
+fn successor_starts_under_idle_validators_once_they_have_signed_again() {
     let mut cooperative = create_pilot(4);
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
     for _ in 0..21 {
         cooperative.advance_time(DAY_S);
         cooperative.spread_updates_among(0..1);
     }
     let successor = replace_charger(&mut cooperative, "C3");
+    assert_eq!(get_first_plan(&cooperative, successor), PlanId::PENDING);
+    cooperative.advance_time(3_600);
+    (0..2).for_each(|_| _ = cooperative.spread_updates_among([0, 1, 2, successor].into_iter()));
     assert_ne!(get_first_plan(&cooperative, successor), PlanId::PENDING);
     assert!(finalize_sales(&mut cooperative, &[successor, 0, 1, 2]));
 }
@@ -166,9 +169,8 @@ fn log_that_waits_for_retiring_validators_starts_after_a_plan_or_a_cancellation(
     }
 }
 
-/// An open bug. C3 is reported only after C2 has been replaced.
+/// C3 is reported only after C2 has been replaced.
 #[test]
-#[should_panic(expected = "the successor's log becomes final")]
 fn successor_does_not_start_under_a_validator_whose_loss_is_reported_later() {
     let [control, is_final] = [true, false].map(|is_reported_first| {
         let mut cooperative = create_pilot(4);

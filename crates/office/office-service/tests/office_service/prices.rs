@@ -59,7 +59,7 @@ fn ledger_minutes_start_at_whole_minutes() {
     let root = tempfile::tempdir().unwrap();
     let (directory, roster) = (OfficeDirectory { path: root.path().join("office") }, root.path().join("roster.csv"));
     std::fs::write(&roster, "charger_id,valley\nC0,V\nC1,V\nC2,V\nC3,V\n").unwrap();
-    found_office(&directory, Founding { roster, history: None, votes_on_sight: false }, 1_798_761_650).unwrap();
+    found_office(&directory, Founding { roster, ..Founding::default() }, 1_798_761_650).unwrap();
     let network = RosterFile::read(&directory.get_roster_path()).unwrap().build_directory().unwrap();
     assert_eq!(network.get_roster().start_time, 1_798_761_600);
 }

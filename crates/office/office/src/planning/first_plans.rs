@@ -10,11 +10,12 @@ use cowbridge_node::PlanStatus;
 use cowbridge_protocol::{ChargerId, PublicRecord};
 use serde::{Deserialize, Serialize};
 
-use super::liveness::has_signed;
+use super::status::{Presence, Service, ValidatorStatus};
+use super::{Roads, has_signed, list_valley_chargers};
 use crate::guard::DirectoryId;
 use crate::{
-    ChargerLifecycle, Destinations, Fleet, NeededSets, Office, OfficeError, Partitions, PlanPublisher, RecordStatus,
-    ValidatorPlanner, ValidatorSets, Voters,
+    ChargerLifecycle, Disqualification, Fleet, NeededSets, Office, OfficeError, PlanPublisher, RecordStatus, Standing,
+    ValidatorPlanner, ValidatorSets, ValidatorStatuses,
 };
 
 /// What [`crate::LogStarter::force_start`] has done.
@@ -72,8 +73,7 @@ impl<'a> PendingLogs<'a> {
 
     /// Returns whether a log in good standing of `valley` has a first plan.
     pub fn has_started_log(self, valley: &str) -> bool {
-        Partitions::new(self.office)
-            .list_valley_chargers(valley)
+        list_valley_chargers(self.office, valley)
             .into_iter()
             .any(|log| !self.is_pending(log) && self.office.node.is_in_good_standing(log))
     }
@@ -81,8 +81,8 @@ impl<'a> PendingLogs<'a> {
     /// Returns whether a new log may rely on `validator`, as far as records and notices show. One with a retirement
     /// notice may be destroyed, although it is silent only after a week of entries.
     fn is_available(self, validator: ChargerId) -> bool {
-        Voters::new(self.office).is_eligible(validator)
-            || self.is_unissued(validator) && Destinations::new(self.office).can_hold_credit(validator)
+        let Standing { service, disqualification, .. } = Standing::new(self.office, validator);
+        service == Service::Active && matches!(disqualification, None | Some(Disqualification::Unissued))
     }
 
     fn is_set_lost(self, set: &QuorumSet) -> bool {
@@ -104,7 +104,7 @@ impl<'a> PendingLogs<'a> {
         };
         let is_refused = !self.can_wait(valley)
             && self.is_set_lost(&set)
-            && self.office.list_chargers_in_good_standing().any(|id| Voters::new(self.office).is_eligible(id));
+            && self.office.list_chargers_in_good_standing().any(|id| Standing::new(self.office, id).is_eligible());
         if is_refused { Err(OfficeError::ValidatorsLost(valley.into())) } else { Ok(()) }
     }
 
@@ -114,9 +114,9 @@ impl<'a> PendingLogs<'a> {
 
     /// Returns whether a log that is to start waits for a plan, because the validators of its valley are lost. A retiring
     /// validator that still votes is not: its set could hand every log over, so the rules for closed roads apply.
-    pub fn needs_other_plan(self, status: &PlanStatus) -> bool {
+    pub fn needs_other_plan(self, status: &PlanStatus, statuses: &ValidatorStatuses) -> bool {
         self.has_waiting_log(&status.valley) && {
-            let needs = NeededSets::new(self.office, status);
+            let needs = NeededSets::new(self.office, statuses, status);
             !status.quorum_set.is_satisfied_by(&|id| self.is_available(id) || needs.is_in_service(id))
         }
     }
@@ -190,7 +190,7 @@ impl<'a> LogStarter<'a> {
     /// a copy of the published plan with the most slack takes the place of a valley's own plan that is unfit.
     /// If all are blocked, the log waits.
     pub(crate) fn choose_first_plan(&mut self, valley: &str, time: i64) -> Result<Option<PlanId>, OfficeError> {
-        match self.choose_plan_source(valley) {
+        match self.choose_plan_source(valley, time) {
             PlanSource::Own(plan) => Ok(plan),
             PlanSource::Copied(set) => {
                 let plan = ValidatorSets::new(self.office).draft_plan(valley, &set, false)?;
@@ -201,43 +201,65 @@ impl<'a> LogStarter<'a> {
 
     /// Fails if an enrolment in `valley` would, because its validators are lost. It signs nothing.
     pub fn require_available_validators(&mut self, valley: &str) -> Result<(), OfficeError> {
-        match self.choose_plan_source(valley) {
+        match self.choose_plan_source(valley, self.office.node.get_last_contact_time().unwrap_or_default()) {
             PlanSource::Own(plan) => PendingLogs::new(self.office).require_available_validators(valley, plan),
             PlanSource::Copied(_) => Ok(()),
         }
     }
 
-    fn choose_plan_source(&mut self, valley: &str) -> PlanSource {
-        let statuses = Vec::from_iter(self.office.node.list_plan_statuses());
+    fn choose_plan_source(&mut self, valley: &str, time: i64) -> PlanSource {
+        let plans = Vec::from_iter(self.office.node.list_plan_statuses());
+        ValidatorPlanner::new(self.office).update_readmissions(&plans);
         let is_annulled = self.office.node.get_replica().get_directory().get_plans().is_annulled(valley);
         // Owners who wrote their own sets get no others unasked.
         let is_owners_set = |status: &PlanStatus| {
             status.plan == PlanId::Founding && !is_annulled && !self.office.planning.installation.has_planned_sets
         };
-        let own_status = statuses.iter().find(|status| status.valley == valley);
+        let own_status = plans.iter().find(|status| status.valley == valley);
         let has_owners_set = own_status.is_some_and(is_owners_set);
         let own_status =
             own_status.filter(|status| has_owners_set || !PendingLogs::new(self.office).is_awaiting_first_plan(status));
-        let liveness = ValidatorPlanner::new(self.office).assess_chargers(&statuses);
-        let candidates = ValidatorPlanner::new(self.office).collect_candidates(&liveness);
+        let statuses = ValidatorStatuses::new(self.office, &plans);
+        let candidates = statuses.collect_candidates();
         let count_blockers =
             |status: &PlanStatus| status.quorum_set.count_blocking_nodes(&|id| !candidates.contains(&id));
-        let pending_logs = PendingLogs::new(self.office);
-        let is_blocked = |status: &PlanStatus| {
-            let is_silent = |id| liveness.is_lost(id, status) && !pending_logs.is_unissued(id);
-            !status.quorum_set.is_satisfied_by(&|id| pending_logs.is_available(id) && !is_silent(id))
+        let (pending_logs, roads) = (PendingLogs::new(self.office), Roads::new(self.office));
+        let (closing_roads, issue_time) = (roads.list_closing_roads(time), pending_logs.find_first_issue_time(valley));
+        let has_quorum = |status: &PlanStatus, is_available: &dyn Fn(ChargerId) -> bool| {
+            // Whatever has destroyed some validators may have destroyed others that nobody has reported yet.
+            let is_destroyed = |id| statuses.get_status(id).standing.service == Service::Destroyed;
+            let needs_confirmation = status.quorum_set.count_blocking_nodes(&|_| false) / 2
+                >= status.quorum_set.count_blocking_nodes(&is_destroyed);
+            status.quorum_set.is_satisfied_by(&|id| {
+                let ValidatorStatus { standing, activity, .. } = statuses.get_status(id);
+                let has_signed_since_issue = activity.is_some_and(|it| it.signature_time > issue_time.unwrap_or(time));
+                let is_present =
+                    matches!(statuses.get_presence(id, status), Presence::Confirmed | Presence::Unconfirmed)
+                        && (!needs_confirmation || has_signed_since_issue || !standing.signs_while_idle);
+                is_available(id) && (is_present || pending_logs.is_unissued(id))
+            })
         };
+        let is_beyond_road = |id| roads.is_beyond_any(&closing_roads, valley, id);
+        // The logs of a valley that waits for its road start like the others there.
+        let is_behind_road = |status: &PlanStatus| {
+            !pending_logs.has_started_log(valley) && !status.quorum_set.is_satisfied_by(&|id| !is_beyond_road(id))
+        };
+        let is_blocked = |status: &PlanStatus| !has_quorum(status, &|id| pending_logs.is_available(id));
         let is_usable = |status: &PlanStatus| {
-            let can_decide = |id| Voters::new(self.office).is_eligible(id) && !liveness.is_lost(id, status);
-            status.quorum_set.is_satisfied_by(&can_decide)
+            has_quorum(status, &|id| statuses.get_status(id).standing.is_eligible() && !is_beyond_road(id))
+                && roads
+                    .find_accepted_tolerance(&status.valley, time)
+                    .is_none_or(|_| roads.find_accepted_tolerance(valley, time).is_some())
         };
-        let published = statuses.iter().filter(|status| status.plan != PlanId::Founding && is_usable(status));
+        let published = plans.iter().filter(|status| status.plan != PlanId::Founding && is_usable(status));
         // Nothing keeps the plan of a valley fit before its first charger is issued.
         let may_be_outdated =
             self.office.get_validator_policy().is_automatic && !PendingLogs::new(self.office).has_started_log(valley);
         let source = published.max_by_key(|status| (count_blockers(status), status.plan)).filter(|source| {
             own_status.is_none_or(|own| {
-                is_blocked(own) || may_be_outdated && count_blockers(source) >= (2 * count_blockers(own)).max(1)
+                is_blocked(own)
+                    || is_behind_road(own)
+                    || may_be_outdated && count_blockers(source) >= (2 * count_blockers(own)).max(1)
             })
         });
         let Some(source) = source.filter(|_| !has_owners_set) else {

@@ -3,11 +3,13 @@
 //! Planning is slow, so it has three steps, and the second does not need the office: [`crate::ValidatorPlanner::prepare_planning`],
 //! [`PlanningTask::build_proposal`] and [`crate::ValidatorPlanner::publish_proposal`].
 
+mod blocked_logs;
 mod first_plans;
-mod liveness;
 mod needed_sets;
 mod partitions;
+mod roads;
 mod roster;
+mod status;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,34 +17,28 @@ use std::collections::{BTreeMap, BTreeSet};
 use cowbridge_fba::{PlanConsent, PlanId, QuorumSet};
 use cowbridge_node::PlanStatus;
 use cowbridge_protocol::{
-    ChargerId, LedgerFormat, PrivateRecord, RecordNumber, Scope, Statement, ValidatorPlan, ValidatorPolicy,
+    ChargerId, DriverId, PrivateRecord, RecordNumber, Scope, Statement, ValidatorPlan, ValidatorPolicy,
     ValidatorPolicyChange,
 };
-use cowbridge_scenario::DAY_S;
-use cowbridge_slices::DEFAULT_VALLEY_TOLERANCE;
+use cowbridge_scenario::{DAY_S, Road};
+use cowbridge_slices::{DEFAULT_VALLEY_TOLERANCE, RoadConstraint};
 use serde::{Deserialize, Serialize};
 
+pub use self::blocked_logs::{BlockCause, BlockedLog, BlockedLogs};
 pub(crate) use self::first_plans::PendingLogs;
 pub use self::first_plans::{ForcedStart, LogStarter};
-pub(crate) use self::liveness::has_signed;
-use self::liveness::{Liveness, LivenessMonitor};
-pub(crate) use self::needed_sets::{NeededSets, Voters};
-pub(crate) use self::partitions::Partitions;
-use self::partitions::has_representative_sessions;
+pub(crate) use self::needed_sets::NeededSets;
+use self::partitions::{Partitions, list_valley_chargers};
+pub use self::roads::Roads;
 pub use self::roster::PlannerRoster;
+pub(crate) use self::status::{Disqualification, Presence, Standing, ValidatorStatuses, has_signed};
+use self::status::{Readmissions, Service, Signatures};
 use self::task::ValleyState;
 pub use self::task::{PlanReason, PlanningTask, Proposal};
-use crate::{Destinations, Fleet, Office, OfficeError, PlanPublisher, ValidatorSets};
+use crate::{Destinations, Office, OfficeError, PlanPublisher, ValidatorSets};
 
-/// A first plan waits this long for two thirds of the issued chargers to be heard of.
-const FIRST_PLAN_TIMEOUT_S: i64 = 2 * DAY_S;
-/// It waits this long for one third. A few chargers would decide every log, and could refuse to hand them over.
-const MINORITY_PLAN_TIMEOUT_S: i64 = 14 * DAY_S;
-/// A plan stands this long against a small gain in tolerance.
-const MIN_PLAN_AGE_S: i64 = 7 * DAY_S;
-/// A plan stands this long against a faster one, so that the gain outweighs the delay that a switch causes.
-const MIN_REVIEW_AGE_S: i64 = 28 * DAY_S;
-const REVIEW_INTERVAL_S: i64 = 7 * DAY_S;
+/// If phones reach the office less often than this, the planner takes them to be offline.
+const MAX_ONLINE_INTERVAL_S: f64 = 60.0 * DAY_S as f64;
 /// The validators of every open plan publish statements, so speed alone adds no plan to this many.
 const MAX_OPEN_PLAN_COUNT: usize = 3;
 
@@ -64,9 +60,9 @@ pub struct AutomaticPlan {
 #[derive(Default)]
 pub(crate) struct Planning {
     installation: Installation,
-    monitor: LivenessMonitor,
-    /// The candidates and valleys of the last task. The same ones would give the same proposal.
-    last_inputs: (BTreeSet<ChargerId>, Vec<ValleyState>),
+    readmissions: Readmissions,
+    /// The candidates, valleys and roads of the last task. The same ones would give the same proposal.
+    last_inputs: (BTreeSet<ChargerId>, Vec<ValleyState>, Vec<RoadConstraint>),
     /// The consents at the last task. Other ones may allow a set that was withheld.
     last_consents: BTreeMap<ChargerId, PlanConsent>,
     last_review_time: Option<i64>,
@@ -81,6 +77,17 @@ impl Office {
             is_automatic: self.registry.are_plans_automatic.map_or(is_automatic, |(_, value)| value),
             valley_tolerance: self.registry.valley_tolerance.map_or(DEFAULT_VALLEY_TOLERANCE as u8, |(_, value)| value),
         }
+    }
+
+    /// Notes that the phone of `driver` has reached the office over the internet. Plans follow how often members do.
+    pub fn record_online_member(&mut self, driver: DriverId, time: i64) {
+        self.node.record_online_member(driver, time);
+    }
+
+    fn estimate_online_interval_s(&self, time: i64) -> Option<i64> {
+        let member_count = self.registry.members.values().filter(|member| member.key.is_some()).count();
+        let interval_s = (member_count as i64 * DAY_S) as f64 / self.node.count_daily_online_members(time);
+        (1.0..=MAX_ONLINE_INTERVAL_S).contains(&interval_s).then_some(interval_s as i64)
     }
 }
 
@@ -151,128 +158,177 @@ impl<'a> ValidatorPlanner<'a> {
         [set, &stop_set].iter().any(|set| !set.is_satisfied_by(&|id| !is_absent(id)))
     }
 
-    fn assess_chargers(&mut self, statuses: &[PlanStatus]) -> Liveness {
-        let statuses = Vec::from_iter(
-            statuses.iter().filter(|status| !PendingLogs::new(self.office).is_awaiting_first_plan(status)),
-        );
-        self.office.planning.monitor.assess_chargers(&self.office.node, &statuses)
+    fn update_readmissions(&mut self, valleys: &[PlanStatus]) {
+        let started = valleys.iter().filter(|valley| !PendingLogs::new(self.office).is_awaiting_first_plan(valley));
+        let started = Vec::from_iter(started);
+        self.office.planning.readmissions.update_times(&self.office.node, &started);
     }
 
-    fn collect_candidates(&self, liveness: &Liveness) -> BTreeSet<ChargerId> {
-        let replica = self.office.node.get_replica();
-        // Release 0.1.0 puts no report into its entries. Later ones omit it only from an entry that selects a key.
-        let is_unreported = |id| {
-            replica.get_directory().get_active_format() > LedgerFormat::BASE
-                && replica.get_checked_state(id).is_some_and(|state| state.get_length() > 0)
-                && replica.get_selected_key(id).is_none()
-                && Fleet::new(self.office).find_charger_report(id).is_none()
-        };
-        let candidates = liveness.running.iter().copied();
-        candidates.filter(|&id| Voters::new(self.office).is_eligible(id) && !is_unreported(id)).collect()
+    fn build_roster(&self, candidates: BTreeSet<ChargerId>, roads: Vec<RoadConstraint>, time: i64) -> PlannerRoster {
+        let mut roster = PlannerRoster::new(self.office.node.get_replica().get_directory(), candidates);
+        (roster.roads, roster.timeouts) = (roads, self.office.node.get_typical_timeouts());
+        roster.online_interval_s = self.office.estimate_online_interval_s(time);
+        roster
     }
 
     /// Returns the roster, in which only running chargers that can vote and have no retirement notice are candidates.
-    pub fn build_planner_roster(&mut self) -> PlannerRoster {
-        let liveness = self.assess_chargers(&ValidatorSets::new(self.office).list_installed_valleys());
-        PlannerRoster::new(self.office.node.get_replica().get_directory(), self.collect_candidates(&liveness))
+    pub fn build_planner_roster(&mut self, time: i64) -> PlannerRoster {
+        let valleys = ValidatorSets::new(self.office).list_installed_valleys();
+        self.update_readmissions(&valleys);
+        let statuses = ValidatorStatuses::new(self.office, &valleys);
+        let urgent = valleys.iter().filter(|valley| self.is_in_need(valley, &statuses));
+        self.build_roster(statuses.collect_candidates(), self.list_road_constraints(urgent, time), time)
+    }
+
+    fn needs_first_plan(&self, valley: &PlanStatus, statuses: &ValidatorStatuses) -> bool {
+        let pending_logs = PendingLogs::new(self.office);
+        pending_logs.is_awaiting_first_plan(valley) || pending_logs.needs_other_plan(valley, statuses)
+    }
+
+    fn collect_crossed_roads(&self, valley: &PlanStatus, roads: &[Road]) -> BTreeSet<String> {
+        let is_in_force = PendingLogs::new(self.office).has_started_log(&valley.valley)
+            && !PendingLogs::new(self.office).is_awaiting_first_plan(valley);
+        Roads::new(self.office).collect_crossed_roads(
+            if is_in_force { roads } else { &[] },
+            &valley.valley,
+            &valley.quorum_set,
+        )
+    }
+
+    /// The `urgent` valleys need a plan whatever it tolerates. So they take the validators that their side of a closed
+    /// road has, unless their set crosses it already.
+    fn list_road_constraints<'v>(
+        &self,
+        urgent: impl Iterator<Item = &'v PlanStatus>,
+        time: i64,
+    ) -> Vec<RoadConstraint> {
+        let (mut constraints, roads) =
+            (Roads::new(self.office).list_constraints(time), Roads::new(self.office).list_closing_roads(time));
+        for valley in urgent.filter(|_| !roads.is_empty()) {
+            let crossed_roads = self.collect_crossed_roads(valley, &roads);
+            for it in
+                constraints.iter_mut().filter(|it| roads.contains(&it.road) && !crossed_roads.contains(&it.road.name))
+            {
+                it.min_tolerances.insert(valley.valley.clone(), 0);
+            }
+        }
+        constraints
     }
 
     /// Returns `None` if the office does not plan by itself, or if nothing has changed since the last task.
     pub fn prepare_planning(&mut self, time: i64) -> Option<PlanningTask> {
         let policy = Some(self.office.get_validator_policy()).filter(|policy| policy.is_automatic)?;
-        let statuses = ValidatorSets::new(self.office).list_installed_valleys();
-        let liveness = self.assess_chargers(&statuses);
-        let weakening_times = Partitions::new(self.office).list_weakening_times(&statuses, &liveness, time);
+        let plans = ValidatorSets::new(self.office).list_installed_valleys();
+        self.update_readmissions(&plans);
+        let statuses = ValidatorStatuses::new(self.office, &plans);
+        let partitions = Partitions { office: self.office, statuses: &statuses };
+        let weakening_times = partitions.list_weakening_times(&plans, time);
+        let describe_valley = |plan: &PlanStatus| {
+            self.describe_valley(plan, partitions, weakening_times.get(&plan.valley).copied(), time)
+        };
+        let valleys = Vec::from_iter(plans.iter().filter_map(describe_valley));
+        let is_urgent =
+            |plan: &&PlanStatus| valleys.iter().any(|it| it.valley == plan.valley && it.urgent_reason.is_some());
+        let roads = self.list_road_constraints(plans.iter().filter(is_urgent), time);
+        let (inputs, running) = ((statuses.collect_candidates(), valleys, roads), statuses.collect_running_chargers());
         if weakening_times != self.office.guard.weakening_times {
             self.office.guard.weakening_times = weakening_times;
             // The node's next write stores it.
             self.office.node.set_guarded_data(self.office.guard.encode());
         }
-        let started = statuses.iter().filter(|status| !PendingLogs::new(self.office).is_awaiting_first_plan(status));
+        let started = plans.iter().filter(|status| !PendingLogs::new(self.office).is_awaiting_first_plan(status));
         let validators = BTreeSet::from_iter(started.flat_map(|status| status.quorum_set.collect_nodes()));
-        let valleys = statuses.into_iter().filter_map(|status| self.describe_valley(status, &liveness, time));
-        let inputs = (self.collect_candidates(&liveness), Vec::from_iter(valleys));
         // A running validator whose statement has yet to arrive may refuse any plan.
         let is_unheard =
             |&&id: &&ChargerId| self.office.node.get_statements().get_statement(id, Scope::Primary).is_none();
         let (mut consents, pinned) =
             (self.office.node.get_plan_consents().clone(), PlanConsent { is_pinned: true, ..Default::default() });
-        consents.extend(validators.intersection(&liveness.running).filter(is_unheard).map(|&id| (id, pinned)));
+        consents.extend(validators.intersection(&running).filter(is_unheard).map(|&id| (id, pinned)));
         let is_change = (std::mem::replace(&mut self.office.planning.last_inputs, inputs.clone()) != inputs)
             | (std::mem::replace(&mut self.office.planning.last_consents, consents.clone()) != consents);
-        let (candidates, valleys) = inputs;
+        let (candidates, valleys, roads) = inputs;
         let is_review = valleys.iter().any(|state| state.is_review_due);
         if !(is_change || is_review) || candidates.is_empty() || valleys.is_empty() {
             return None;
         }
-        if !self.can_plan_automatically(&(&validators & &liveness.running)) {
+        if !self.can_plan_automatically(&(&validators & &running)) {
             self.office.planning.last_inputs = Default::default();
             return None;
         }
         self.office.planning.last_review_time =
             if is_review { Some(time) } else { self.office.planning.last_review_time };
-        let roster = PlannerRoster::new(self.office.node.get_replica().get_directory(), candidates);
+        let roster = self.build_roster(candidates, roads, time);
         Some(PlanningTask { roster, valleys, valley_tolerance: policy.valley_tolerance.into(), time })
     }
 
     /// Returns `None` if the valley must not get a plan now.
-    fn describe_valley(&self, status: PlanStatus, liveness: &Liveness, time: i64) -> Option<ValleyState> {
-        let directory = self.office.node.get_replica().get_directory();
-        let (plans, is_running) = (directory.get_plans(), |id| liveness.running.contains(&id));
+    fn describe_valley(
+        &self,
+        status: &PlanStatus,
+        partitions: Partitions,
+        weakening_time: Option<i64>,
+        time: i64,
+    ) -> Option<ValleyState> {
+        let (directory, timeouts) =
+            (self.office.node.get_replica().get_directory(), self.office.node.get_typical_timeouts());
+        let (plans, statuses) = (directory.get_plans(), partitions.statuses);
         let count_running_and_issued = |valley: Option<&str>| {
             let chargers = directory.list_chargers().filter(|(_, info)| valley.is_none_or(|name| info.valley == name));
-            let issued = chargers
-                .map(|(id, _)| id)
-                .filter(|&id| !PendingLogs::new(self.office).is_unissued(id) && !liveness.failed.contains(&id))
-                .filter(|&id| Destinations::new(self.office).can_hold_credit(id));
-            (issued.clone().filter(|&id| is_running(id)).count(), issued.count())
+            let issued = chargers.map(|(id, _)| statuses.get_status(id)).filter(|it| {
+                it.standing.service == Service::Active
+                    && it.standing.disqualification != Some(Disqualification::Unissued)
+                    && !it.has_failed()
+            });
+            (issued.clone().filter(|it| it.is_running()).count(), issued.count())
         };
         let is_mostly_running = |valley| {
             let (running_count, issued_count) = count_running_and_issued(valley);
             3 * running_count > 2 * issued_count
         };
-        let pending_logs = PendingLogs::new(self.office);
-        let urgent_reason = if pending_logs.is_awaiting_first_plan(&status) || pending_logs.needs_other_plan(&status) {
+        let urgent_reason = if self.needs_first_plan(status, statuses) {
             // The request can be that of the rollout, long before a log of this valley has begun to wait.
             let request_time = self.estimate_request_time(plans.find_announcement_request()?);
-            let issue_time = pending_logs.find_first_issue_time(&status.valley).filter(|&it| it <= time);
+            let issue_time =
+                PendingLogs::new(self.office).find_first_issue_time(&status.valley).filter(|&it| it <= time);
             let waiting_time_s = time - issue_time.map_or(request_time, |it| it.max(request_time));
             let (running_count, issued_count) = count_running_and_issued(None);
+            // A few chargers would decide every log, and could refuse to hand them over.
             let is_minority = 3 * running_count < issued_count && !plans.is_annulled(&status.valley);
-            let timeout_s = if is_minority { MINORITY_PLAN_TIMEOUT_S } else { FIRST_PLAN_TIMEOUT_S };
+            let timeout_s = if is_minority { timeouts.get_settling_s() } else { timeouts.signature_s / 2 };
             (is_mostly_running(None) || waiting_time_s >= timeout_s).then_some(())?;
             Some(PlanReason::FirstPlan)
-        } else if !Partitions::new(self.office).can_switch_valley(&status, liveness) {
+        } else if !partitions.can_switch_valley(status) {
             return None;
-        } else if let Some(start_time) = self.office.guard.weakening_times.get(&status.valley) {
-            (time - start_time >= Partitions::new(self.office).choose_replacement_delay_s(&status, liveness, time))
-                .then_some(())?;
+        } else if let Some(start_time) = weakening_time {
+            (time - start_time >= partitions.choose_replacement_delay_s(status, time)).then_some(())?;
             Some(PlanReason::LostSlack)
-        } else if self.is_switch_in_progress(&status, liveness) {
+        } else if self.is_switch_in_progress(status, statuses) {
             return None;
         } else {
             None
         };
         let (age_s, min_review_age_s) = match status.plan {
-            PlanId::Founding => (time - directory.get_roster().start_time, roster::FIRST_HISTORY_S),
-            PlanId::Published(number) => (time - self.estimate_record_time(number), MIN_REVIEW_AGE_S),
+            // The first week misrepresents the traffic: a stop leaves no session until the wallet places credit there.
+            PlanId::Founding => {
+                (time - directory.get_roster().start_time, timeouts.get_settling_s() + timeouts.signature_s)
+            }
+            PlanId::Published(number) => (time - self.estimate_record_time(number), timeouts.get_plan_life_s()),
         };
         let first_open_plan = plans.find_first_open_plan(&status.valley);
         let later_plans = plans.list_plans(&status.valley).filter(|plan| PlanId::Published(plan.0) > first_open_plan);
+        let roads = Vec::from_iter(Roads::new(self.office).list_constraints(time).into_iter().map(|it| it.road));
+        let last_review_time = self.office.planning.last_review_time;
         Some(ValleyState {
             urgent_reason,
             expected_tolerance: ValidatorSets::new(self.office).find_expected_tolerance(&status.valley),
-            is_recent: age_s < MIN_PLAN_AGE_S,
+            is_recent: age_s < timeouts.get_silence_s(),
             is_borrowed: plans.find_plan(status.plan).is_some_and(|plan| !plan.is_regional)
                 && is_mostly_running(Some(&status.valley)),
             is_review_due: age_s >= min_review_age_s
-                && has_representative_sessions(&status, liveness, time)
+                && partitions.has_representative_sessions(status, time)
                 && later_plans.count() + 1 < MAX_OPEN_PLAN_COUNT
-                && self
-                    .office
-                    .planning
-                    .last_review_time
-                    .is_none_or(|last| time.abs_diff(last) >= REVIEW_INTERVAL_S as u64),
+                && last_review_time.is_none_or(|last| (time - last).abs() >= timeouts.get_silence_s()),
+            crossed_roads: Roads::new(self.office).collect_crossed_roads(&roads, &status.valley, &status.quorum_set),
             valley: status.valley.clone(),
             plan: status.plan,
             quorum_set: status.quorum_set.clone(),
@@ -281,20 +337,16 @@ impl<'a> ValidatorPlanner<'a> {
 
     /// Returns whether over a third of the valley's running logs have yet to switch. A log whose validators are
     /// destroyed or stopped may never switch, so it does not count.
-    fn is_switch_in_progress(&self, status: &PlanStatus, liveness: &Liveness) -> bool {
-        let (node, voters) = (&self.office.node, Voters::new(self.office));
-        let may_vote = |id| {
-            voters.can_vote(id)
-                && !self.office.books.destroyed_chargers.contains(&id)
-                && (node.is_in_good_standing(id) || !voters.is_unheard(id))
-        };
+    fn is_switch_in_progress(&self, status: &PlanStatus, statuses: &ValidatorStatuses) -> bool {
+        let node = &self.office.node;
+        let may_vote = |id| !statuses.get_status(id).is_gone();
         let is_blocked = |log| {
             let plan = node.find_succession(log).and_then(|it| it.find_plan(node.get_replica().get_final_plan(log)));
             plan.is_some_and(|plan| !plan.federation.get_own_set().is_satisfied_by(&may_vote))
         };
-        let mut logs = Partitions::new(self.office).list_valley_chargers(&status.valley);
-        logs.retain(|log| {
-            liveness.running.contains(log) && !(status.unswitched_logs.contains(log) && is_blocked(*log))
+        let mut logs = list_valley_chargers(self.office, &status.valley);
+        logs.retain(|&log| {
+            statuses.get_status(log).is_running() && !(status.unswitched_logs.contains(&log) && is_blocked(log))
         });
         3 * logs.iter().filter(|log| status.unswitched_logs.contains(log)).count() > logs.len()
     }
@@ -324,10 +376,12 @@ impl<'a> ValidatorPlanner<'a> {
         if sets.is_empty() || !self.office.get_validator_policy().is_automatic {
             return Ok(Vec::new());
         }
-        let current_plans = BTreeMap::from_iter(self.office.node.list_plan_statuses().map(|it| (it.valley, it.plan)));
+        let valleys = BTreeMap::from_iter(self.office.node.list_plan_statuses().map(|it| (it.valley.clone(), it)));
+        let roads = Roads::new(self.office).list_closing_roads(time);
         sets.retain(|set| {
-            current_plans.get(&set.valley) == Some(&set.replaced_plan)
-                && set.quorum_set.validators.iter().all(|&id| Voters::new(self.office).is_eligible(id))
+            valleys.get(&set.valley).is_some_and(|valley| {
+                valley.plan == set.replaced_plan && !self.adds_closed_road(valley, &set.quorum_set, &roads)
+            }) && set.quorum_set.validators.iter().all(|&id| Standing::new(self.office, id).is_eligible())
                 && self.office.node.get_policy().plan_consent.allows_plan(&set.quorum_set)
                 && !self.is_blocked(&set.quorum_set, |id| {
                     is_refusing(&self.office.planning.last_consents, id, &set.quorum_set)
@@ -341,25 +395,54 @@ impl<'a> ValidatorPlanner<'a> {
         Ok(sets.into_iter().map(|set| AutomaticPlan { valley: set.valley, reason: set.reason }).collect())
     }
 
+    /// Returns whether `set` would hand `valley` to validators behind one of the closing `roads` that it does not cross yet.
+    fn adds_closed_road(&self, valley: &PlanStatus, set: &QuorumSet, roads: &[Road]) -> bool {
+        !roads.is_empty()
+            && !Roads::new(self.office)
+                .collect_crossed_roads(roads, &valley.valley, set)
+                .is_subset(&self.collect_crossed_roads(valley, roads))
+    }
+
+    /// Removes those of the planner's `sets` that a closed road has made worse than the valley's own: they cross it, or
+    /// tolerate less than the treasurer accepts because the chargers beyond it are not heard.
+    pub fn retain_sets_despite_roads(&self, sets: &mut BTreeMap<&str, QuorumSet>, roster: &PlannerRoster, time: i64) {
+        let valleys = ValidatorSets::new(self.office).list_installed_valleys();
+        let (statuses, roads) = (ValidatorStatuses::new(self.office, &valleys), Roads::new(self.office));
+        let closing_roads = roads.list_closing_roads(time);
+        for valley in &valleys {
+            let Some(set) = sets.get(&*valley.valley) else { continue };
+            let [old, new] = [&valley.quorum_set, set].map(|set| roster.compute_tolerance(set, 1));
+            let is_accepted = new >= old
+                || roads.find_accepted_tolerance(&valley.valley, time).is_some_and(|count| count <= new.0)
+                || self.is_in_need(valley, &statuses);
+            let is_cut_off = statuses.closed_roads.iter().any(|(_, unheard)| unheard.contains(&*valley.valley));
+            if self.adds_closed_road(valley, set, &closing_roads)
+                || is_cut_off
+                || !statuses.closed_roads.is_empty() && !is_accepted
+            {
+                sets.remove(&*valley.valley);
+            }
+        }
+    }
+
     /// Fails if one of `plans` names a stolen charger, or could not decide in a valley that has a charger installed.
     /// Every log would switch to it, and only its own validators could hand them over again.
     pub fn require_usable_plans(&mut self, plans: &[ValidatorPlan]) -> Result<(), OfficeError> {
-        let statuses = ValidatorSets::new(self.office).list_installed_valleys();
-        let Liveness { failed, .. } = self.assess_chargers(&statuses);
+        let valleys = ValidatorSets::new(self.office).list_installed_valleys();
+        self.update_readmissions(&valleys);
         let (office, consents) = (&*self.office, self.office.node.get_plan_consents());
-        let find_failure = |id, set: &QuorumSet| match id {
-            _ if office.registry.is_stolen(id) => Some("stolen"),
-            _ if PendingLogs::new(office).is_unissued(id) => Some("not installed"),
-            _ if Voters::new(office).is_outdated(id) => Some("outdated release"),
-            _ if !Voters::new(office).is_eligible(id) => Some("retiring"),
-            _ if is_refusing(consents, id, set) => Some("refuses this plan"),
-            _ if failed.contains(&id) || statuses.iter().any(|it| it.absent_validators.silent.contains(&id)) => {
-                Some("silent")
+        let statuses = ValidatorStatuses::new(office, &valleys);
+        let find_failure = |id, set: &QuorumSet| match statuses.get_status(id) {
+            status if !status.standing.can_vote() => status.standing.disqualification.map(|cause| cause.to_string()),
+            status if status.standing.service != Service::Active => Some("retiring".into()),
+            _ if is_refusing(consents, id, set) => Some("refuses this plan".into()),
+            status if status.is_lagging || valleys.iter().any(|it| it.absent_validators.silent.contains(&id)) => {
+                Some("silent".into())
             }
             _ => None,
         };
         for plan in plans {
-            let is_installed = statuses.iter().any(|status| status.valley == plan.valley);
+            let is_installed = valleys.iter().any(|status| status.valley == plan.valley);
             let set = plan.build_quorum_set();
             let is_blocked = self.is_blocked(&set, |id| find_failure(id, &set).is_some());
             if is_installed && is_blocked || plan.validators.iter().any(|&id| office.registry.is_stolen(id)) {
@@ -374,14 +457,19 @@ impl<'a> ValidatorPlanner<'a> {
         Ok(())
     }
 
-    /// Lists the valleys whose set is weakened, or cannot start a log that waits.
-    pub fn list_valleys_in_need(&self) -> Vec<String> {
-        let (sets, pending_logs) = (ValidatorSets::new(self.office), PendingLogs::new(self.office));
-        let is_in_need = |status: &PlanStatus| {
-            pending_logs.has_waiting_log(&status.valley)
-                || sets.is_weakened(status, &|id| status.silent_validators.contains(&id))
-        };
-        sets.list_installed_valleys().into_iter().filter(is_in_need).map(|status| status.valley).collect()
+    fn is_in_need(&self, valley: &PlanStatus, statuses: &ValidatorStatuses) -> bool {
+        PendingLogs::new(self.office).has_waiting_log(&valley.valley)
+            || ValidatorSets::new(self.office)
+                .is_weakened(valley, &|id| statuses.get_presence(id, valley) == Presence::Silent)
+    }
+
+    /// Lists the valleys whose set is weakened, cannot start a log that waits, or crosses a road that can close.
+    pub fn list_valleys_in_need(&self, time: i64) -> Vec<String> {
+        let mut valleys = ValidatorSets::new(self.office).list_installed_valleys();
+        let statuses = ValidatorStatuses::new(self.office, &valleys);
+        let roads = Vec::from_iter(Roads::new(self.office).list_constraints(time).into_iter().map(|it| it.road));
+        valleys.retain(|it| self.is_in_need(it, &statuses) || !self.collect_crossed_roads(it, &roads).is_empty());
+        valleys.into_iter().map(|valley| valley.valley).collect()
     }
 
     /// Lists the valleys in which a log still needs `charger`, given that the other retiring validators go too.
@@ -393,7 +481,7 @@ impl<'a> ValidatorPlanner<'a> {
     /// for the seal of its log.
     pub fn must_delay_retirement(&self, charger: ChargerId) -> bool {
         let must_delay = |needs: &NeededSets| {
-            needs.is_voting(charger) && needs.needs_validator(charger) && !needs.can_retire_first(charger)
+            needs.is_presumed_voting(charger) && needs.needs_validator(charger) && !needs.can_retire_first(charger)
         };
         !self.select_valleys(charger, must_delay).is_empty()
     }
@@ -401,7 +489,8 @@ impl<'a> ValidatorPlanner<'a> {
     /// Like [`Self::must_delay_retirement`], for a charger that somebody has seen destroyed. No closed road need
     /// explain its silence.
     pub fn must_delay_destroyed_charger(&self, charger: ChargerId) -> bool {
-        !Voters::new(self.office).is_unheard(charger) && self.must_delay_retirement(charger)
+        ValidatorStatuses::new(self.office, []).get_status(charger).signatures != Signatures::Missing
+            && self.must_delay_retirement(charger)
     }
 
     /// Selects none if only `charger` and retiring ones are left, because no plan could relieve them.
@@ -411,7 +500,9 @@ impl<'a> ValidatorPlanner<'a> {
         if !office.list_chargers_in_good_standing().any(is_remaining) {
             return Vec::new();
         }
-        let statuses = office.node.list_plan_statuses().filter(|status| is_selected(&NeededSets::new(office, status)));
-        Vec::from_iter(BTreeSet::from_iter(statuses.map(|status| status.valley)))
+        let statuses = ValidatorStatuses::new(office, []);
+        let valleys =
+            office.node.list_plan_statuses().filter(|it| is_selected(&NeededSets::new(office, &statuses, it)));
+        Vec::from_iter(BTreeSet::from_iter(valleys.map(|status| status.valley)))
     }
 }

@@ -1,79 +1,43 @@
 //! Keeps a closed road from causing plans that cost more than they gain. See `journal/automatic-plans.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cowbridge_node::PlanStatus;
 use cowbridge_protocol::ChargerId;
-use cowbridge_scenario::DAY_S;
 
-use super::PlannerRoster;
-use super::liveness::Liveness;
-use crate::{Office, PendingLogs, ValidatorSets};
+use super::status::Signatures;
+use super::{PlannerRoster, Roads};
+use crate::{Office, PendingLogs, ValidatorSets, ValidatorStatuses};
 
-/// When a road reopens, the chargers behind it are heard of again within this time of each other.
-const RETURN_TIMEOUT_S: i64 = 3 * DAY_S;
-/// Signatures from before a closure stop arriving within this time. Old dates on later ones show wrong clocks.
-const STALE_QUORUM_TIMEOUT_S: i64 = 14 * DAY_S;
 /// Sessions say little about a set's future speed if more than this share of it has returned from an absence meanwhile.
 const MAX_RETURNED_PERCENT: usize = 10;
 
-#[derive(Clone, Copy)]
-pub(crate) struct Partitions<'a> {
-    office: &'a Office,
+pub(super) fn list_valley_chargers(office: &Office, valley: &str) -> Vec<ChargerId> {
+    let chargers = office.node.get_replica().get_directory().list_chargers();
+    chargers.filter(|(_, info)| info.valley == valley).map(|(id, _)| id).collect()
 }
 
-impl<'a> Partitions<'a> {
-    pub fn new(office: &'a Office) -> Self {
-        Self { office }
-    }
+#[derive(Clone, Copy)]
+pub(super) struct Partitions<'a> {
+    pub office: &'a Office,
+    pub statuses: &'a ValidatorStatuses<'a>,
+}
 
-    pub(super) fn list_valley_chargers(self, valley: &str) -> Vec<ChargerId> {
-        let chargers = self.office.node.get_replica().get_directory().list_chargers();
-        chargers.filter(|(_, info)| info.valley == valley).map(|(id, _)| id).collect()
-    }
-
-    /// Returns the one valley that the office still hears, if it has lost two or more others. One closed road is then
-    /// likelier than a failure of all those chargers.
-    pub fn find_only_heard_valley(self) -> Option<&'a str> {
-        let (node, mut is_heard_by_valley) = (&self.office.node, BTreeMap::<&str, bool>::new());
-        for (id, info) in node.get_replica().get_directory().list_chargers() {
-            let activity = node.get_charger_activities().get(&id).filter(|activity| activity.has_signed());
-            if let Some(activity) = activity.filter(|_| node.is_in_good_standing(id)) {
-                *is_heard_by_valley.entry(&info.valley).or_default() |= activity.overdue_time.is_none();
-            }
-        }
-        let heard = Vec::from_iter(is_heard_by_valley.iter().filter(|(_, is_heard)| **is_heard));
-        (heard.len() == 1 && is_heard_by_valley.len() > 2).then(|| *heard[0].0)
-    }
-
-    /// Returns the validators that are silent because the office hears only one valley, if they block the newest set.
-    pub fn collect_cut_off_validators(self, status: &PlanStatus) -> BTreeSet<ChargerId> {
-        let (directory, silent) = (self.office.node.get_replica().get_directory(), &status.absent_validators.silent);
-        let is_blocked = !status.quorum_set.is_satisfied_by(&|id| !silent.contains(&id));
-        let Some(valley) = is_blocked.then(|| self.find_only_heard_valley()).flatten() else { return BTreeSet::new() };
-        silent
-            .iter()
-            .copied()
-            .filter(|&id| directory.get_charger(id).is_some_and(|info| info.valley != valley))
-            .collect()
-    }
-
+impl Partitions<'_> {
     /// A plan takes effect only once it has reached the valley's chargers, and the current set has decided their switch.
-    pub(super) fn can_switch_valley(self, status: &PlanStatus, liveness: &Liveness) -> bool {
-        status.quorum_set.is_satisfied_by(&|id| liveness.is_voting(id, status))
-            && !liveness.is_cut_off(&self.list_valley_chargers(&status.valley))
+    pub fn can_switch_valley(self, valley: &PlanStatus) -> bool {
+        let chargers = list_valley_chargers(self.office, &valley.valley).into_iter();
+        let chargers = chargers.map(|id| self.statuses.get_status(id));
+        let is_cut_off = chargers.clone().any(|it| it.is_lagging || it.is_behind_closed_road)
+            && !chargers.clone().any(|it| it.signatures == Signatures::Current);
+        valley.quorum_set.is_satisfied_by(&|id| self.statuses.is_voting(id, valley)) && !is_cut_off
     }
 
     /// Returns since when each valley with a weakened set has had it.
-    pub(super) fn list_weakening_times(
-        self,
-        statuses: &[PlanStatus],
-        liveness: &Liveness,
-        time: i64,
-    ) -> BTreeMap<String, i64> {
-        let weakened = statuses.iter().filter(|status| {
-            self.can_switch_valley(status, liveness)
-                && ValidatorSets::new(self.office).is_weakened(status, &|id| liveness.is_lost(id, status))
+    pub fn list_weakening_times(self, valleys: &[PlanStatus], time: i64) -> BTreeMap<String, i64> {
+        let weakened = valleys.iter().filter(|valley| {
+            self.can_switch_valley(valley)
+                && ValidatorSets::new(self.office).is_weakened(valley, &|id| self.statuses.is_lost(id, valley))
         });
         let get_start_time =
             |valley| self.office.guard.weakening_times.get(valley).map_or(time, |&start| start.min(time));
@@ -81,30 +45,50 @@ impl<'a> Partitions<'a> {
     }
 
     /// Returns how long a weakened set stands before it is replaced.
-    pub(super) fn choose_replacement_delay_s(self, status: &PlanStatus, liveness: &Liveness, time: i64) -> i64 {
-        let chargers = status.quorum_set.collect_nodes().into_iter().chain(self.list_valley_chargers(&status.valley));
-        if !ValidatorSets::new(self.office).is_weakened(status, &|_| false)
-            && !liveness.has_current_quorum(status, time)
-        {
-            // The office itself may be cut off.
-            STALE_QUORUM_TIMEOUT_S
-        } else if PendingLogs::new(self.office).has_waiting_log(&status.valley)
-            && status.quorum_set.collect_nodes().is_subset(&liveness.running)
+    pub fn choose_replacement_delay_s(self, valley: &PlanStatus, time: i64) -> i64 {
+        let (members, timeouts) = (valley.quorum_set.collect_nodes(), self.office.node.get_typical_timeouts());
+        let chargers = members.iter().copied().chain(list_valley_chargers(self.office, &valley.valley));
+        if !ValidatorSets::new(self.office).is_weakened(valley, &|_| false) && !self.has_current_quorum(valley, time) {
+            // The office itself may be cut off. Old dates on signatures that arrive even later show wrong clocks.
+            timeouts.get_settling_s()
+        } else if PendingLogs::new(self.office).has_waiting_log(&valley.valley)
+            && members.iter().all(|&id| self.statuses.get_status(id).is_running())
         {
             // No validator is left to return.
             0
-        } else if liveness.count_returns(chargers, time - RETURN_TIMEOUT_S) > 0 {
+        } else if self.count_returns(chargers, time - timeouts.get_delivery_s()) > 0 {
             // The silent validators may be about to return too.
-            RETURN_TIMEOUT_S
+            timeouts.get_delivery_s()
         } else {
             0
         }
     }
-}
 
-/// Returns whether the office's sessions show the traffic that the valley's set will meet.
-pub(super) fn has_representative_sessions(status: &PlanStatus, liveness: &Liveness, time: i64) -> bool {
-    let (members, start_time) = (status.quorum_set.collect_nodes(), PlannerRoster::get_session_times(time).start);
-    liveness.has_current_quorum(status, time)
-        && MAX_RETURNED_PERCENT * members.len() >= 100 * liveness.count_returns(members, start_time)
+    /// Returns whether the office's sessions show the traffic that the valley's next set would meet.
+    pub fn has_representative_sessions(self, valley: &PlanStatus, time: i64) -> bool {
+        let (members, timeouts) = (valley.quorum_set.collect_nodes(), self.office.node.get_typical_timeouts());
+        let start_time = PlannerRoster::compute_session_times(timeouts, time).start;
+        self.has_current_quorum(valley, time)
+            && MAX_RETURNED_PERCENT * members.len() >= 100 * self.count_returns(members, start_time)
+            && !Roads::new(self.office).has_closure_during(start_time..time + timeouts.get_plan_life_s())
+    }
+
+    /// Returns whether a voting quorum has signed statements lately, by its own clocks. A late arrival cannot fake
+    /// that, but wrong clocks can hide it.
+    fn has_current_quorum(self, valley: &PlanStatus, time: i64) -> bool {
+        let start_time = self.office.node.get_replica().get_directory().get_roster().start_time;
+        let is_current = |id| {
+            let minute = self.statuses.get_status(id).activity.and_then(|activity| activity.statement_minute);
+            minute.is_some_and(|it| {
+                time - start_time - 60 * i64::from(it) <= self.office.node.get_timeouts(id).signature_s
+            })
+        };
+        valley.quorum_set.is_satisfied_by(&|id| self.statuses.is_voting(id, valley) && is_current(id))
+    }
+
+    /// Counts the `chargers` that have returned from an absence after `min_time`.
+    fn count_returns(self, chargers: impl IntoIterator<Item = ChargerId>, min_time: i64) -> usize {
+        let times = chargers.into_iter().filter_map(|id| self.statuses.get_status(id).activity?.return_time);
+        times.filter(|&time| time > min_time).count()
+    }
 }

@@ -4,17 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use cowbridge_fba::{NodeIndex, QuorumSet};
+use cowbridge_node::Timeouts;
 use cowbridge_protocol::{ChargerId, ChargerInfo, Directory};
 use cowbridge_scenario::{Charger, DAY_S, Visit};
-use cowbridge_slices::{PlugIn, QuorumPlan, TrafficHistory};
+use cowbridge_slices::{MAX_PERIOD_DAYS, PlugIn, QuorumPlan, RoadConstraint, TrafficHistory, compute_flat_tolerance};
 
+/// The planner needs this much.
 const MIN_HISTORY_S: i64 = 7 * DAY_S;
-const MAX_HISTORY_S: i64 = 28 * DAY_S;
-/// Of later sessions, only those near the office are final at it.
-const FINALITY_DELAY_S: i64 = 4 * DAY_S;
-/// The time from the first session until two weeks of them are final at the office. The first week alone misrepresents
-/// the traffic, because a stop leaves no session until the wallet has learned to place credit there.
-pub(super) const FIRST_HISTORY_S: i64 = 2 * MIN_HISTORY_S + FINALITY_DELAY_S;
 /// Further sessions of one driver on one day are ignored, so an accomplice of tampered chargers counts as one busy car.
 const MAX_DAILY_SESSION_COUNT: u32 = 8;
 
@@ -23,6 +19,9 @@ pub struct PlannerRoster {
     ids: Vec<ChargerId>,
     chargers: Vec<Charger>,
     candidates: BTreeSet<ChargerId>,
+    pub roads: Vec<RoadConstraint>,
+    pub(super) online_interval_s: Option<i64>,
+    pub(super) timeouts: Timeouts,
 }
 
 impl PlannerRoster {
@@ -32,7 +31,7 @@ impl PlannerRoster {
             (id, Charger { id: info.name.clone(), valley: info.valley.clone(), latitude, longitude })
         };
         let (ids, chargers) = directory.list_chargers().map(describe_charger).unzip();
-        Self { ids, chargers, candidates }
+        Self { ids, chargers, candidates, roads: Vec::new(), online_interval_s: None, timeouts: Timeouts::MIN }
     }
 
     pub fn list_chargers(&self) -> &[Charger] {
@@ -48,8 +47,13 @@ impl PlannerRoster {
     }
 
     /// Returns the times of the sessions that [`Self::convert_sessions`] needs.
-    pub fn get_session_times(time: i64) -> Range<i64> {
-        time - FINALITY_DELAY_S - MAX_HISTORY_S..time
+    pub fn get_session_times(&self, time: i64) -> Range<i64> {
+        Self::compute_session_times(self.timeouts, time)
+    }
+
+    /// Of the sessions within the last timeout, only those near the office are final at it.
+    pub(super) fn compute_session_times(timeouts: Timeouts, time: i64) -> Range<i64> {
+        time - timeouts.signature_s - timeouts.get_plan_life_s().min(MAX_PERIOD_DAYS * DAY_S)..time
     }
 
     /// `sessions` are final, sorted by time, and name chargers and drivers as the ledger does.
@@ -65,7 +69,8 @@ impl PlannerRoster {
         let mut visits = Vec::from_iter(sessions.iter().filter_map(convert_session));
         // A few sessions with early dates must not stretch the period.
         visits.drain(..visits.len() / 100);
-        let end_time = visits.first().map_or(time, |first| first.time + MIN_HISTORY_S).max(time - FINALITY_DELAY_S);
+        let end_time =
+            visits.first().map_or(time, |first| first.time + MIN_HISTORY_S).max(time - self.timeouts.signature_s);
         visits.retain(|visit| visit.time < end_time);
         visits
     }
@@ -74,6 +79,8 @@ impl PlannerRoster {
         let excluded = (0..).zip(&self.ids).filter(|(_, id)| !self.candidates.contains(id));
         TrafficHistory {
             excluded_chargers: excluded.map(|(index, _)| ChargerId(index)).collect(),
+            online_interval_s: self.online_interval_s,
+            roads: self.roads.clone(),
             ..TrafficHistory::new(&self.chargers, visits)
         }
     }
@@ -92,12 +99,16 @@ impl PlannerRoster {
         map_validators(set, &|id| self.find_index(id))
     }
 
-    pub(super) fn count_members_by_valley(&self, set: &QuorumSet) -> BTreeMap<&str, usize> {
-        let mut counts = BTreeMap::new();
-        for index in self.index_set(set).collect_nodes() {
-            *counts.entry(&*self.chargers[index].valley).or_default() += 1;
-        }
-        counts
+    pub(super) fn has_member_in(&self, set: &QuorumSet, valley: &str) -> bool {
+        self.index_set(set).collect_nodes().into_iter().any(|index| self.chargers[index].valley == valley)
+    }
+
+    /// Returns the Byzantine nodes and the whole valleys that `set` tolerates, the latter up to `valley_tolerance`, and
+    /// whether it tolerates a crash.
+    pub(super) fn compute_tolerance(&self, set: &QuorumSet, valley_tolerance: usize) -> (usize, usize, bool) {
+        let get_valley = |id| self.find_index(id).map(|index| &self.chargers[index].valley);
+        let (byzantine_count, valley_count) = compute_flat_tolerance(set, get_valley);
+        (byzantine_count, valley_count.min(valley_tolerance), set.count_blocking_nodes(&|_| false) > 1)
     }
 
     fn find_index(&self, id: ChargerId) -> Option<NodeIndex> {

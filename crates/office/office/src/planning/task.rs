@@ -1,6 +1,6 @@
 //! Plans new sets, and decides which are worth a switch. It runs on a copy of its inputs, without the office.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use cowbridge_fba::{PlanId, QuorumSet};
@@ -8,7 +8,6 @@ use cowbridge_slices::{NearbyPlan, PlugIn, ValleySets, plan_nearby};
 use serde::{Deserialize, Serialize};
 
 use super::PlannerRoster;
-use crate::validators::compute_byzantine_tolerance;
 
 /// A set is clearly faster if it takes at most this share of the current one's time to finality.
 const MAX_TIME_RATIO: f64 = 0.97;
@@ -20,7 +19,9 @@ pub enum PlanReason {
     FirstPlan,
     /// Failed and retiring validators use up half of the slack.
     LostSlack,
-    /// Further chargers are running.
+    /// The set has validators beyond a road that may close.
+    RoadClosure,
+    /// Further chargers are running, or the season of a lower tolerance has ended.
     MoreTolerance,
     /// The valley started with the set of another one.
     LocalValidators,
@@ -41,6 +42,8 @@ pub(super) struct ValleyState {
     /// Whether the set was not chosen for this valley, most of whose chargers are running by now.
     pub is_borrowed: bool,
     pub is_review_due: bool,
+    /// Of the roads that can close, those beyond which `quorum_set` has a validator.
+    pub crossed_roads: BTreeSet<String>,
 }
 
 /// See [`crate::ValidatorPlanner::prepare_planning`](crate::Office::prepare_planning).
@@ -78,52 +81,48 @@ impl PlanningTask {
         if current_sets.is_empty() && self.select_sets(&draft).is_empty() {
             return Ok(Proposal::default());
         }
-        let sessions = list_sessions(PlannerRoster::get_session_times(self.time))?;
+        let sessions = list_sessions(self.roster.get_session_times(self.time))?;
         let traffic = self.roster.build_traffic(&self.roster.convert_sessions(&sessions, self.time));
         Ok(Proposal(self.select_sets(&plan_nearby(&traffic, self.valley_tolerance, &current_sets))))
     }
 
-    fn select_sets(&self, NearbyPlan { plan, time_ratios, .. }: &NearbyPlan) -> Vec<ProposedSet> {
-        let sets = self.roster.extract_sets(plan);
+    fn select_sets(&self, nearby: &NearbyPlan) -> Vec<ProposedSet> {
+        let sets = self.roster.extract_sets(&nearby.plan);
         let propose_set = |state: &ValleyState| {
             let quorum_set = sets.get(&*state.valley)?;
             Some(ProposedSet {
-                reason: state.urgent_reason.or_else(|| self.find_gain(state, quorum_set, time_ratios))?,
+                reason: state.urgent_reason.or_else(|| self.find_gain(state, quorum_set, nearby))?,
                 valley: state.valley.clone(),
                 replaced_plan: state.plan,
                 quorum_set: quorum_set.clone(),
-                is_regional: !plan.valley_sets.is_empty(),
+                is_regional: !nearby.plan.valley_sets.is_empty(),
             })
         };
         self.valleys.iter().filter_map(propose_set).collect()
     }
 
-    fn find_gain(
-        &self,
-        state: &ValleyState,
-        set: &QuorumSet,
-        time_ratios: &BTreeMap<String, f64>,
-    ) -> Option<PlanReason> {
-        let [old, new] = [&state.quorum_set, set].map(|set| self.compute_tolerance(set));
+    fn find_gain(&self, state: &ValleyState, set: &QuorumSet, nearby: &NearbyPlan) -> Option<PlanReason> {
+        let [old, new] = [&state.quorum_set, set].map(|set| self.roster.compute_tolerance(set, self.valley_tolerance));
         let is_large_gain = 2 * new.0 >= 3 * old.0 || new.0 >= state.expected_tolerance;
-        let has_local_member = |set| self.roster.count_members_by_valley(set).contains_key(&*state.valley);
-        if new < old {
+        let has_local_member = |set| self.roster.has_member_in(set, &state.valley);
+        let avoided_roads = &nearby.avoided_roads[&state.valley];
+        let gained_roads = self.roster.roads.iter().filter(|it| avoided_roads.contains(&it.road.name));
+        let mut gained_roads = gained_roads.filter(|it| state.crossed_roads.contains(&it.road.name));
+        let is_accepted = |min_count: Option<&usize>| new >= old || min_count.is_some_and(|&count| count <= new.0);
+        let mut seasonal_roads = self.roster.roads.iter().filter(|it| it.road.season.is_some()).map(|it| &it.road.name);
+        if gained_roads.any(|road| is_accepted(road.min_tolerances.get(&state.valley))) {
+            Some(PlanReason::RoadClosure)
+        } else if new < old || seasonal_roads.any(|it| !avoided_roads.contains(it) && !state.crossed_roads.contains(it))
+        {
+            // No gain is worth a wait that is certain.
             None
         } else if new > old && (is_large_gain || !state.is_recent) {
             Some(PlanReason::MoreTolerance)
         } else if state.is_borrowed && has_local_member(set) && !has_local_member(&state.quorum_set) {
             Some(PlanReason::LocalValidators)
         } else {
-            time_ratios.get(&state.valley).is_some_and(|&ratio| ratio <= MAX_TIME_RATIO).then_some(PlanReason::Faster)
+            let time_ratio = nearby.time_ratios.get(&state.valley);
+            time_ratio.is_some_and(|&ratio| ratio <= MAX_TIME_RATIO).then_some(PlanReason::Faster)
         }
-    }
-
-    /// Returns the Byzantine nodes and the whole valleys that `set` tolerates, the latter up to `valley_tolerance`, and
-    /// whether it tolerates a crash.
-    fn compute_tolerance(&self, set: &QuorumSet) -> (usize, usize, bool) {
-        let (byzantine_count, member_counts) =
-            (compute_byzantine_tolerance(set), self.roster.count_members_by_valley(set));
-        let valley_count = byzantine_count / member_counts.into_values().max().unwrap_or(1);
-        (byzantine_count, valley_count.min(self.valley_tolerance), set.count_blocking_nodes(&|_| false) > 1)
     }
 }

@@ -176,3 +176,16 @@ fn starts_the_page_with_the_date_the_kind_of_run_and_plain_sentences() {
     }
     assert!(!summary.contains("p99"));
 }
+
+#[test]
+fn reports_the_pairs_on_each_side_of_a_road_for_the_sessions_during_its_closure() {
+    let (mut scenario, record) = build_run();
+    scenario.chargers[1].valley = "upper".into();
+    let season = Some(cowbridge_scenario::Season { closing_time: 0, opening_time: 2 * HOUR_S, is_yearly: false });
+    let valleys = ["upper".into()].into();
+    scenario.roads = vec![cowbridge_scenario::Road { name: "pass".into(), valleys, season, min_tolerance: None }];
+    let road = Report::new(&scenario, &record, &build_quorum_sets()).time_to_finality.roads.remove(0);
+    // The session at C0 reaches C0 and C2, and the one at C1 reaches C1. That of hour 4 follows the opening.
+    assert_eq!((road.larger_side_hours.count, road.larger_side_hours.max), (2, 24.0));
+    assert_eq!((road.smaller_side_hours.count, road.smaller_side_hours.max), (1, 23.0));
+}

@@ -76,7 +76,8 @@ pub fn sell_with_clock_at(cooperative: &mut Cooperative, charger: usize, time: i
 }
 
 pub fn list_candidates(cooperative: &mut Cooperative) -> Vec<ChargerId> {
-    let traffic = ValidatorPlanner::new(&mut cooperative.office).build_planner_roster().build_traffic(&[]);
+    let traffic =
+        ValidatorPlanner::new(&mut cooperative.office).build_planner_roster(cooperative.time).build_traffic(&[]);
     ChargerId::range(0..cooperative.machines.len() as u32)
         .filter(|id| !traffic.excluded_chargers.contains(id))
         .collect()

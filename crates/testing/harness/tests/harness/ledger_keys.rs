@@ -693,7 +693,8 @@ fn restored_office_does_not_choose_a_stolen_charger_as_a_validator() {
     report_theft(&mut cooperative, THIEF);
     cooperative.restore_office();
     gossip_everywhere(&mut cooperative);
-    let traffic = ValidatorPlanner::new(&mut cooperative.office).build_planner_roster().build_traffic(&[]);
+    let traffic =
+        ValidatorPlanner::new(&mut cooperative.office).build_planner_roster(cooperative.time).build_traffic(&[]);
     assert_eq!(Vec::from_iter(traffic.excluded_chargers), [THIEF]);
 }
 

@@ -478,19 +478,8 @@ fn unheard_validator_of_an_earlier_release_is_not_retired_first() {
     static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[6, 1]));
     for (minor_version, is_delayed) in [(4, false), (3, true)] {
         let mut cooperative = create_cooperative(&FOUNDING, QuorumSet::new_flat(3, [0, 1, 2, 6].map(ChargerId)));
-        let report = ChargerReport {
-            software_version: SoftwareVersion([0, minor_version, 0]),
-            format: FOUNDING.get_directory().get_release().format,
-            clock_offset_minutes: 0,
-            // A fault starts the interval in which the charger writes no other report.
-            station_fault_count: 1,
-            resources: Default::default(),
-        };
         run_days(&mut cooperative, 1, &[6, 0, 1, 2, 3, 4, 5]);
-        let node = cooperative.machines[ChargerId(6)].charger.get_node_mut();
-        node.set_report(report);
-        node.append_entry(vec![Operation::Report(report)], &[], cooperative.time).unwrap();
-        node.persist_own_log().unwrap();
+        report_release(&mut cooperative, ChargerId(6), minor_version);
         cooperative.gossip_among(&[6, 0, 1, 2].map(ChargerId));
         cooperative.send_courier_to_office();
         Replacements::new(&mut cooperative.office).set_retiring_chargers([2, 6].map(ChargerId).into());
@@ -501,4 +490,38 @@ fn unheard_validator_of_an_earlier_release_is_not_retired_first() {
         let planner = ValidatorPlanner::new(&mut cooperative.office);
         assert_eq!(planner.must_delay_retirement(ChargerId(6)), is_delayed, "minor_version={minor_version}");
     }
+}
+
+/// Validators of release 0.3.0 sign nothing while there are no entries, so no new log may wait for their signatures.
+#[test]
+fn new_log_starts_at_once_under_idle_validators_of_an_earlier_release() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(5).defer_first_plans());
+    for (minor_version, is_started) in [(4, false), (3, true)] {
+        let mut cooperative = Cooperative::new(&FOUNDING);
+        cooperative.hold_all_keys();
+        ChargerId::range(0..4).for_each(|charger| cooperative.issue_key(charger));
+        run_days(&mut cooperative, 2, &[0, 1, 2, 3]);
+        (0..3).for_each(|charger| report_release(&mut cooperative, ChargerId(charger), minor_version));
+        cooperative.gossip_among(&[0, 1, 2].map(ChargerId));
+        cooperative.send_courier_to_office();
+        Replacements::new(&mut cooperative.office).set_destroyed_chargers(vec![ChargerId(3)]);
+        cooperative.issue_key(ChargerId(4));
+        let plan = cooperative.office.get_node().get_replica().get_directory().get_first_plan(ChargerId(4));
+        assert_eq!(plan != cowbridge_fba::PlanId::PENDING, is_started, "minor_version={minor_version}");
+    }
+}
+
+fn report_release(cooperative: &mut Cooperative, charger: ChargerId, minor_version: u32) {
+    let report = ChargerReport {
+        software_version: SoftwareVersion([0, minor_version, 0]),
+        format: cooperative.founding.get_directory().get_release().format,
+        clock_offset_minutes: 0,
+        // A fault starts the interval in which the charger writes no other report.
+        station_fault_count: 1,
+        resources: Default::default(),
+    };
+    let node = cooperative.machines[charger].charger.get_node_mut();
+    node.set_report(report);
+    node.append_entry(vec![Operation::Report(report)], &[], cooperative.time).unwrap();
+    node.persist_own_log().unwrap();
 }

@@ -56,7 +56,7 @@ impl Rollout {
     /// Publishes the planner's sets for all valleys, as `validators publish` does.
     fn publish_all_valleys(&mut self) {
         let Cooperative { office, time, .. } = &mut self.cooperative;
-        let roster = ValidatorPlanner::new(office).build_planner_roster();
+        let roster = ValidatorPlanner::new(office).build_planner_roster(*time);
         if roster.has_candidates() {
             let plan = cowbridge_slices::plan_regional(&roster.build_traffic(&[]), 1);
             let sets = roster.extract_sets(&plan);

@@ -20,7 +20,7 @@ pub(super) enum Request {
     /// Answered with an `Option<WalletUpdate>`.
     Office(OfficeRequest),
     /// Followed by the frames of a phone's contact with the office.
-    OnlineContact { time: i64 },
+    OnlineContact { driver: u32, time: i64 },
     /// Answered with the copy's size. With `is_last`, `bytes` end the journal of a host that has finished.
     Upload { host: usize, offset: u64, bytes: Vec<u8>, is_last: bool },
 }
@@ -53,7 +53,8 @@ impl Collector {
                 let update = self.office.lock().handle_request(&request)?;
                 _ = write_value(stream, &update);
             }
-            Ok(Request::OnlineContact { time }) => self.office.lock().use_clerk(|clerk| {
+            Ok(Request::OnlineContact { driver, time }) => self.office.lock().use_clerk(|clerk| {
+                clerk.record_online_driver(driver, time);
                 host_office_contact(&mut clerk.office, time, |radio| {
                     while read_frame(stream).is_ok_and(|bytes| radio.send(&bytes))
                         && radio.receive().is_some_and(|reply| write_frame(stream, &reply).is_ok())

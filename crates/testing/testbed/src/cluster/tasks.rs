@@ -301,7 +301,8 @@ impl<'a> Parties<'a> {
                     let call_office = |address| self.connector.call(address, &Request::Office(request)).ok();
                     Ok(office_address.and_then(call_office).flatten())
                 })?;
-                let connect = |address| self.connector.connect(address, &Request::OnlineContact { time }).ok();
+                let request = Request::OnlineContact { driver: self.share.online_contacts[&index].driver, time };
+                let connect = |address| self.connector.connect(address, &request).ok();
                 if let Some(mut radio) = office_address.and_then(connect).map(FramedRadio) {
                     hosted.driver.contact_office(&self.share.online_contacts[&index], &mut radio, metrics)?;
                     radio.close();

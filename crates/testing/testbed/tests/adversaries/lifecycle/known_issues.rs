@@ -104,9 +104,8 @@ pub(super) fn assert_forked_log_survives_lost_quorum(is_certified: bool) {
     result.expect("every log converges");
 }
 
-/// Seed 120177. A set that only unissued chargers can complete counts as blocked for good, so it keeps no validator.
+/// Seed 120177. Only unissued chargers can complete the set.
 #[test]
-#[should_panic(expected = "every log converges: log=4 stalls")]
 fn key_change_excludes_no_validator_that_a_plan_of_unissued_chargers_needs() {
     let list_parties = |indexes: &[u32]| Vec::from_iter(indexes.iter().map(|&index| Party::Charger(ChargerId(index))));
     let validators = vec![TAMPERED, ChargerId(5), ChargerId(4), ChargerId(7)];
