@@ -36,6 +36,7 @@ HOURLY_WEIGHTS = [1, 1, 1, 1, 2, 5, 14, 28, 34, 28, 26, 28, 32, 30, 28, 30, 34, 
 TAMPER_KINDS = ["equivocate", "double_vote", "forge_debit", "double_transfer", "withhold", "garbage", "flood"]
 OUTAGE_KINDS = ["crash", "crash", "pause", "old_disk", "empty_disk", "destroy", "clock_skew"]
 CUT_OFF_SHARE = 0.2  # the westernmost valleys, isolated by --closure-days from day 2 on
+DESTRUCTION_TIME = 2 * DAY_S + HOURLY_WEIGHTS.index(max(HOURLY_WEIGHTS)) * 3_600 + 1_800  # for --destroyed-valleys
 FRAUD_REQUEST_WH = 40_000
 FRAUD_SESSIONS_PER_DAY = 12
 
@@ -69,6 +70,7 @@ WORKLOADS: dict[str, Mapping[str, object]] = {
     "small-faults": {"chargers": 150, "faults": True},
     "medium": MEDIUM,
     "medium-faults": MEDIUM | {"faults": True},
+    "lost-valleys": MEDIUM | {"faults": True, "destroyed_valleys": 3, "days": 14},
     "closure": MEDIUM | {"faults": True, "days": 28, "closure_days": 21},
     "uneven": MEDIUM | {"exploration_share": 0.2, "mean_energy_wh": 8_000, "popularity_sigma": 1.3, "drain_days": 28},
     "busy-liars": MEDIUM | {"faults": True, "liars": "busiest"},
@@ -224,6 +226,18 @@ def draw_faults(
     return faults
 
 
+def destroy_valleys(faults: list[Row], region: Region, valley_count: int) -> list[Row]:
+    """Return `faults`, changed so that the largest valley and its largest neighbours are destroyed. Spares valley 0."""
+    valleys: set[int] = set()
+    candidates = set(range(1, len(region.valley_members)))
+    while candidates and len(valleys) < valley_count:
+        valleys.add(max(sorted(candidates), key=lambda valley: len(region.valley_members[valley])))
+        candidates = {neighbor for valley in valleys for neighbor in region.valley_neighbors[valley]} - valleys - {0}
+    charger_ids = [format_charger_id(index) for index, valley in enumerate(region.valley.tolist()) if valley in valleys]
+    destructions: list[Row] = [(DESTRUCTION_TIME, "destroy", charger_id, "", "") for charger_id in charger_ids]
+    return [fault for fault in faults if fault[2] not in charger_ids] + destructions
+
+
 @functools.cache
 def format_charger_id(index: int) -> str:
     return f"C{index:04d}"
@@ -374,6 +388,7 @@ def write_scenario(arguments: argparse.Namespace) -> None:
     if arguments.faults:
         fault_rng = random.Random(arguments.seed)
         faults += draw_faults(region, tables["history"], driver_count, active_s, arguments.liars, fault_rng)
+    faults = destroy_valleys(faults, region, arguments.destroyed_valleys)
     faults.sort(key=lambda row: row[0])
     write_table(output_directory / "faults.csv", "time,kind,target,until,argument", faults)
 
@@ -405,6 +420,7 @@ def main() -> None:
     add("--drain-days", type=non_negative, default=14, help="following days with sync-only contacts")
     add("--closure-days", type=non_negative, default=0, help="days for which a fifth of the valleys is cut off")
     add("--declare-road", choices=["seasonal", "undated"], help="write that closure to roads.csv")
+    add("--destroyed-valleys", type=non_negative, default=0, help="neighbours, destroyed in the peak hour of day 2")
     add("--window-bytes", type=positive, default=2_000_000)
     add("--exploration-share", type=share, default=0.05, help="sessions outside a driver's familiar set")
     add("--mean-energy-wh", type=positive, default=4_000)

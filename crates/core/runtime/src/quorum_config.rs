@@ -47,7 +47,7 @@ impl QuorumConfig {
     /// Resolves the names of chargers and valleys. `path` is the configuration file, for error messages.
     pub fn resolve_policy(&self, directory: &Directory, path: &Path) -> Result<QuorumPolicy, RuntimeError> {
         let reject = |reason: String| RuntimeError::reject_file(path, reason);
-        let list_chargers = || directory.list_chargers().map(|(id, info)| (info, id));
+        let list_chargers = || directory.list_chargers().map(|(id, info)| (info, directory.get_voter(id)));
         let ids: HashMap<&str, ChargerId> = list_chargers().map(|(info, id)| (info.name.as_str(), id)).collect();
         let resolve_set = |key: &str, set: &NamedQuorumSet| {
             set.resolve_names(&|name| ids.get(name).copied()).map_err(|error| match error {

@@ -9,6 +9,7 @@
 //! | Periodic work | A function of a [`Context`] | `duties.rs` |
 //! | Tables | An SQL file | `db/schema.rs` of the treasury |
 
+pub mod abandonment;
 mod access;
 pub mod accounts;
 pub mod allowance;

@@ -152,6 +152,8 @@ macro_rules! define_actions {
 
 // Sorted by module.
 define_actions! {
+    Command abandonment::AbandonLogs,
+
     Command accounts::Block,
     Command accounts::CloseAccount,
     Command accounts::Collect,
@@ -297,6 +299,7 @@ define_actions! {
     Command restore::ReleasePayments,
     Command restore::Resume,
 
+    Command retirement::AcceptAuthorizedSales,
     Command retirement::CancelRetirement,
     Command retirement::DecideLateSales,
     Query retirement::ListLateSales,

@@ -104,3 +104,16 @@ impl Command for DecideLateSales {
         Ok(context.books.decide_late_sales(&self.charger, self.sequence, self.is_accepted, context.time)?)
     }
 }
+
+/// Books the open late sales of all retired chargers whose authorizations the office has checked, and their closes.
+#[derive(Deserialize, Serialize)]
+pub struct AcceptAuthorizedSales;
+
+impl Command for AcceptAuthorizedSales {
+    type Output = Vec<LateSaleRow>;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<Self::Output> {
+        Ok(context.books.change_late_sales(context.time, |index| index.accept_authorized_sales())?)
+    }
+}

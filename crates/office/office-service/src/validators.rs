@@ -143,7 +143,9 @@ impl Command for PublishPlan {
         let has_running_quorums = sets.values().all(|set| set.is_satisfied_by(&|id| roster.is_candidate(id)));
         ensure!(!is_behind || has_running_quorums, LEDGER_BEHIND_MESSAGE);
         let node = office.get_node();
-        if let Some(&id) = sets.values().flat_map(|set| &set.validators).find(|&&id| !node.is_in_good_standing(id)) {
+        if let Some(&id) =
+            sets.values().flat_map(|set| &set.validators).find(|&&id| !node.is_charger_in_good_standing(id))
+        {
             bail!("validator {:?} is convicted or retired", node.get_replica().get_directory().format_charger(id));
         }
         let sets = sets.iter().map(|(&valley, set)| (valley, set)).collect();

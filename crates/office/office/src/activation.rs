@@ -18,8 +18,12 @@ impl<'a> Fleet<'a> {
     /// Returns the last report in the charger's log, final or not, with its time by the charger's clock.
     pub fn find_charger_report(self, charger: ChargerId) -> Option<(ChargerReport, i64)> {
         let replica = self.office.node.get_replica();
-        let dated = replica.get_checked_state(charger)?.get_last_report()?;
-        Some((dated.report, replica.get_directory().get_roster().start_time + 60 * i64::from(dated.minute)))
+        let directory = replica.get_directory();
+        let find_report = |log| replica.get_checked_state(log)?.get_last_report();
+        let find_earlier_report =
+            || directory.list_charger_logs(charger).filter_map(find_report).max_by_key(|it| it.minute);
+        let dated = find_report(directory.find_current_log(charger)).or_else(find_earlier_report)?;
+        Some((dated.report, directory.get_roster().start_time + 60 * i64::from(dated.minute)))
     }
 
     /// Returns the issued chargers in good standing that have not reported that they read `format`. A stolen one is

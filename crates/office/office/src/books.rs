@@ -59,12 +59,16 @@ pub(crate) struct Outflow {
 }
 
 impl Outflow {
+    pub fn sum_net_wh(&self) -> i64 {
+        self.spent_wh + self.transferred_wh
+    }
+
     pub fn apply(&mut self, kind: &PostingKind) {
         self.spent_wh += kind.get_debit_wh();
         if let PostingKind::TransferOut { amount_wh, .. } | PostingKind::Recall { amount_wh, .. } = *kind {
             self.transferred_wh += i64::from(amount_wh);
         }
-        self.peak_wh = self.peak_wh.max(self.spent_wh + self.transferred_wh);
+        self.peak_wh = self.peak_wh.max(self.sum_net_wh());
     }
 }
 

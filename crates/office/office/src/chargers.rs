@@ -96,7 +96,7 @@ impl<'a> ChargerLifecycle<'a> {
             .map(drop)
     }
 
-    fn allocate_charger(&mut self, key: &PublicKey, is_reservation: bool, time: i64) -> Option<ChargerId> {
+    pub(crate) fn allocate_charger(&mut self, key: &PublicKey, is_reservation: bool, time: i64) -> Option<ChargerId> {
         self.office.claim_next_number(time);
         RecordRecovery::new(self.office).catch_up_registry();
         let directory = self.office.node.get_replica().get_directory();

@@ -76,6 +76,10 @@ pub enum OfficeError {
         "roads can be declared once ledger format 4 is active; `office fleet` lists the chargers that need an upgrade"
     )]
     RoadsNeedFormat,
+    #[error("ledger format {0} is not active; upgrade the chargers, and run `office activate-format`")]
+    InactiveFormat(LedgerFormat),
+    #[error("cannot abandon the log of charger={charger:?}: {reason}")]
+    NotAbandonable { charger: String, reason: &'static str },
     #[error("cannot publish the plan for valley {valley:?}: {reason}")]
     InvalidPlan { valley: String, reason: String },
     #[error("cap_wh={cap_wh} for charger={charger} exceeds the limit of 2.1 GWh")]

@@ -9,7 +9,8 @@ use serde::Deserialize;
 use crate::debts::has_grant_after_theft;
 use crate::stopped_log::StoppedLog;
 use crate::{
-    CreditPositions, DebtChange, Debts, Office, OfficeError, PendingClose, PendingEntries, PendingSales, PendingSession,
+    AbandonedLogs, CreditPositions, DebtChange, Debts, LogEnding, Office, OfficeError, PendingClose, PendingEntries,
+    PendingSales, PendingSession,
 };
 
 /// A payment in the log of a retired charger that is not final.
@@ -29,6 +30,9 @@ pub struct LateEntries {
     pub closes: Vec<(ChargerId, PendingClose)>,
     /// In the order of their postings.
     pub debt_changes: Vec<(ChargerId, DebtChange)>,
+    /// The abandoned logs whose entries lie under a terminal head. The successor's validators have made that final, so
+    /// their closes and authorized sales need no decision.
+    pub ended_logs: Vec<ChargerId>,
 }
 
 /// A late sale that the treasurer has accepted, or a final payment whose late close is accepted.
@@ -76,6 +80,8 @@ impl<'a> LateSales<'a> {
         let (office, mut entries) = (&*self.office, LateEntries::default());
         let replica = office.node.get_replica();
         for charger in replica.list_log_ids().filter(|&log| self.has_overtaken_entries(log)) {
+            let is_ended = matches!(AbandonedLogs::new(office).find_ending(charger), Some(LogEnding::Terminal(_)));
+            entries.ended_logs.extend((is_ended && !office.registry.is_stolen(charger)).then_some(charger));
             let checked_length = replica.get_checked_state(charger).map_or(0, |state| state.get_length());
             let PendingSales { sessions, closes, debt_changes } =
                 PendingEntries::new(office).list_pending_sales(charger);
@@ -99,18 +105,23 @@ impl<'a> LateSales<'a> {
     }
 
     /// Returns whether `log` is retired with entries that are not final, and no other entries can take their sequence
-    /// numbers: it has not forked, and a quorum has stopped on the held branch.
+    /// numbers: it has not forked, and a quorum has stopped on the held branch, or the log is abandoned.
     fn has_overtaken_entries(&self, log: ChargerId) -> bool {
         let (office, replica) = (&*self.office, self.office.node.get_replica());
         // The validators' last claims are only in memory. A replacement or a seal shows that they were known.
         let has_replacement = |driver| office.registry.members[&driver].replaced_wh.contains_key(&log);
+        let has_stopped = || {
+            replica.get_directory().get_plans().find_seal(log).is_some_and(|heads| !heads.is_empty())
+                || CreditPositions::new(office).list_drivers_at(log).into_iter().any(has_replacement)
+                || StoppedLog::load(office, log).is_some_and(|log| log.list_decidable_heads().is_some())
+        };
         replica.get_directory().is_retired(log)
             && replica.get_held_length(log) > office.books.states[log].get_length()
             && !replica.get_directory().is_contested(log)
-            && !office.node.get_evidence().contains_key(&log)
-            && (replica.get_directory().get_plans().find_seal(log).is_some_and(|heads| !heads.is_empty())
-                || CreditPositions::new(office).list_drivers_at(log).into_iter().any(has_replacement)
-                || StoppedLog::load(office, log).is_some_and(|log| log.list_decidable_heads().is_some()))
+            && office.node.find_conviction(log).is_none()
+            && AbandonedLogs::new(office)
+                .find_ending(log)
+                .map_or_else(has_stopped, |ending| ending != LogEnding::Awaited)
     }
 }
 

@@ -33,11 +33,13 @@ impl LedgerKeyStatus {
         let waiting_chargers = office
             .node
             .list_key_recipients(change.id)
-            .filter(|&it| office.node.is_in_good_standing(it) && !PendingLogs::new(office).is_unissued(it));
+            .filter(|&it| office.node.is_charger_in_good_standing(it) && !PendingLogs::new(office).is_unissued(it));
         Some(Self {
             change_time: directory.get_roster().start_time + 60 * i64::from(change.minute),
             excluded_chargers: change.excluded_chargers.iter().map(|&it| directory.format_charger(it)).collect(),
-            waiting_chargers: waiting_chargers.map(|charger| directory.format_charger(charger)).collect(),
+            waiting_chargers: waiting_chargers
+                .map(|it| directory.format_charger(directory.find_current_log(it)))
+                .collect(),
         })
     }
 
@@ -70,8 +72,10 @@ impl<'a> LedgerKeyChanger<'a> {
     pub fn report_theft(&mut self, charger: ChargerId, time: i64) -> Result<(), OfficeError> {
         let directory = self.office.node.get_replica().get_directory();
         directory.get_charger(charger).ok_or(OfficeError::UnusableCharger(charger))?;
-        if !self.office.get_registry()?.is_stolen(charger) {
-            self.office.sign_private(&PrivateRecord::ReportTheft { charger }, time)?;
+        for charger in Vec::from_iter(directory.list_charger_logs(charger)) {
+            if !self.office.get_registry()?.is_stolen(charger) {
+                self.office.sign_private(&PrivateRecord::ReportTheft { charger }, time)?;
+            }
         }
         self.sign_urgent_change(time).map(drop)
     }
@@ -130,7 +134,9 @@ impl<'a> LedgerKeyChanger<'a> {
     fn collect_untrusted_chargers(&self) -> BTreeSet<ChargerId> {
         let (node, registry) = (&self.office.node, &self.office.registry);
         let chargers = node.get_replica().get_directory().list_chargers().map(|(charger, _)| charger);
-        chargers.filter(|&charger| !node.is_in_good_standing(charger) || registry.is_stolen(charger)).collect()
+        let is_stolen =
+            |id| node.get_replica().get_directory().list_charger_logs(id).any(|log| registry.is_stolen(log));
+        chargers.filter(|&charger| !node.is_charger_in_good_standing(charger) || is_stolen(charger)).collect()
     }
 
     /// Returns the retired validators whose exclusion would leave a log without slack.
@@ -175,7 +181,12 @@ pub(crate) fn choose_record_key(office: &Office, record: &PrivateRecord) -> Opti
     });
     let find_held_id = |charger| match office.restored_selections.get(&charger) {
         Some(&(log_length, id)) if log_length > replica.get_held_length(charger) => Some(id),
-        _ => replica.get_selected_key(charger).or_else(|| changes.find_installed_id(charger)),
+        _ => {
+            // A successor log selects its key with its first sale.
+            let logs = std::iter::successors(Some(charger), |&log| replica.get_directory().find_predecessor_log(log));
+            let selected_id = logs.take(replica.count_logs() as usize).find_map(|log| replica.get_selected_key(log));
+            selected_id.or_else(|| changes.find_installed_id(replica.get_directory().get_voter(charger)))
+        }
     };
     for held_id in BTreeSet::from_iter(readers.map(find_held_id)) {
         let held_ids = changes.collect_opened_ids(held_id?);

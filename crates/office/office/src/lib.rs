@@ -4,6 +4,7 @@
 //! [`Office`] owns the state, and numbers, signs and stores records. Each topic is a type that borrows it, as in
 //! `Settlements::new(&mut office)`. One that borrows it immutably cannot sign.
 
+mod abandoned_logs;
 mod account_index;
 mod accounts;
 mod activation;
@@ -40,6 +41,7 @@ mod text;
 mod time_witnesses;
 mod validators;
 
+pub use abandoned_logs::{AbandonedLogs, LogEnding};
 pub use accounts::{AccountKeys, AccountReader, Revocation};
 pub use activation::{Fleet, FormatActivation};
 pub use alarms::{Alarm, AlarmKind, AlarmMonitor, OldestEntry, ValleyFinality};
@@ -61,8 +63,8 @@ pub use office::{Office, create_genesis};
 pub use outstanding_receipts::{OutstandingReceipts, ReceiptWait};
 pub use pending::{DebtChange, PendingClose, PendingEntries, PendingSales, PendingSession};
 pub use planning::{
-    AutomaticPlan, BlockCause, BlockedLog, BlockedLogs, ForcedStart, Installation, LogStarter, PlanReason,
-    PlannerRoster, PlanningTask, Proposal, Roads, ValidatorPlanner,
+    AbandonmentDraft, AutomaticPlan, BlockCause, BlockedLog, BlockedLogs, ForcedStart, Installation, LogAbandoner,
+    LogStarter, PlanReason, PlannerRoster, PlanningTask, Proposal, Roads, ValidatorPlanner,
 };
 use planning::{Disqualification, NeededSets, PendingLogs, Presence, Standing, ValidatorStatuses};
 pub use recovery::{Conflict, RecordRecovery, RecordStatus};

@@ -63,7 +63,7 @@ impl<'a> PendingEntries<'a> {
     }
 
     /// Returns the sales in the held entries of `charger` that the books have not applied. The list ends at the
-    /// first entry that is invalid or cites something unknown.
+    /// first entry that is invalid or, unless the log is abandoned, cites something unknown.
     pub fn list_pending_sales(self, charger: ChargerId) -> PendingSales {
         let (replica, mut sessions, mut closes) =
             (self.office.node.get_replica(), Vec::<PendingSession>::new(), Vec::new());
@@ -74,7 +74,8 @@ impl<'a> PendingEntries<'a> {
             return PendingSales::default();
         };
         let mut debt_changes = Vec::new();
-        self.office.node.replay_claim(state, Claim { length, hash }, |entry| {
+        let partial_state = directory.is_abandoned(charger).then(|| state.clone().into_partial());
+        self.office.node.replay_claim(partial_state.as_ref().unwrap_or(state), Claim { length, hash }, |entry| {
             debt_changes.extend(list_debt_changes(entry.sequence, entry.postings, entry.state));
             for &Posting { driver, ref kind } in entry.postings {
                 match *kind {

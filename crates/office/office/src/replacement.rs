@@ -1,17 +1,21 @@
 //! Replaces credit that is stranded at convicted and retired chargers.
 //!
 //! Invariant, per driver and charger: replaced + outflow <= grants + final incoming transfers, for the outflow of every
-//! prefix that is or can become final. Summed over chargers, that keeps final spending within the cap.
+//! prefix that is or can become final. Summed over chargers, that keeps final spending within the cap. An abandoned
+//! log counts as of its terminal head, whose closes the office books with the sales before them.
 
 use std::cmp::Reverse;
 
-use cowbridge_protocol::{ChargerId, DriverId, GrantKind, MAX_AMOUNT_WH, PublicRecord, STEP_WH, UnavailableChargers};
+use cowbridge_protocol::{
+    ChargerId, Claim, DriverId, GrantKind, MAX_AMOUNT_WH, PublicRecord, STEP_WH, UnavailableChargers,
+};
 use serde::{Deserialize, Serialize};
 
+use crate::books::Position;
 use crate::late_sales::sum_unclosed_wh;
 use crate::planning::has_signed;
 use crate::stopped_log::StoppedLog;
-use crate::{CreditPositions, Fleet, Office, OfficeError, PendingLogs};
+use crate::{AbandonedLogs, CreditPositions, Fleet, LogAbandoner, LogEnding, Office, OfficeError, PendingLogs};
 
 /// More parts would each be too small for a session.
 const MAX_PART_COUNT: usize = 4;
@@ -56,6 +60,11 @@ impl<'a> Destinations<'a> {
             && self.office.node.is_in_good_standing(charger)
             && !self.is_retiring(charger)
             && !self.is_abandoned_successor(charger)
+    }
+
+    /// Returns whether the charger of `log` can hold credit, in that log or in a successor log.
+    pub fn is_in_service(self, log: ChargerId) -> bool {
+        self.can_hold_credit(self.office.node.get_replica().get_directory().find_current_log(log))
     }
 
     fn is_retiring(self, charger: ChargerId) -> bool {
@@ -144,12 +153,22 @@ impl<'a> Replacements<'a> {
     }
 
     pub fn set_retiring_chargers(&mut self, chargers: Vec<ChargerId>) {
-        self.office.books.retiring_chargers = chargers;
+        self.office.books.retiring_chargers = self.add_voters(chargers);
     }
 
     /// Sets the retiring chargers that are reported destroyed, and so vote no more.
     pub fn set_destroyed_chargers(&mut self, chargers: Vec<ChargerId>) {
-        self.office.books.destroyed_chargers = chargers;
+        self.office.books.destroyed_chargers = self.add_voters(chargers);
+    }
+
+    /// A notice names a charger's current log, and concerns its vote too.
+    fn add_voters(&self, mut logs: Vec<ChargerId>) -> Vec<ChargerId> {
+        let directory = self.office.node.get_replica().get_directory();
+        let is_current_successor = |&&log: &&ChargerId| {
+            directory.is_successor_log(log) && directory.find_current_log(directory.get_voter(log)) == log
+        };
+        logs.extend(Vec::from_iter(logs.iter().filter(is_current_successor).map(|&log| directory.get_voter(log))));
+        logs
     }
 
     /// `revision` must grow with each change of the retiring chargers, also across restarts. `time` is that of its commit.
@@ -165,6 +184,7 @@ impl<'a> Replacements<'a> {
     }
 
     fn sign_replacements(&mut self, time: i64) -> Result<Vec<Replacement>, OfficeError> {
+        LogAbandoner::new(self.office).confirm_successors(time)?;
         let mut replacements = Vec::new();
         for StrandedCredit { driver, charger, replaceable_wh, .. } in self.list_stranded_credit()? {
             if replaceable_wh == 0 || self.office.registry.members[&driver].is_closed {
@@ -202,12 +222,20 @@ impl<'a> Replacements<'a> {
             if !is_sealed
                 && StoppedLog::is_under_closed_plan(self.office, log)
                 && !Fleet::new(self.office).has_outdated_charger()
-                && let Some(heads) = StoppedLog::load(self.office, log).and_then(|log| log.list_decidable_heads())
+                && let Some(heads) = self.list_sealed_heads(log)
             {
                 self.office.sign_public(&PublicRecord::SealLog { log, heads }, time)?;
             }
         }
         Ok(())
+    }
+
+    fn list_sealed_heads(&self, log: ChargerId) -> Option<Vec<Claim>> {
+        match AbandonedLogs::new(self.office).find_ending(log) {
+            Some(LogEnding::Terminal(head)) => Some(vec![head]),
+            Some(LogEnding::Awaited) => None,
+            _ => StoppedLog::load(self.office, log)?.list_decidable_heads(),
+        }
     }
 
     fn list_stopped_logs(&self) -> Vec<ChargerId> {
@@ -233,6 +261,21 @@ impl<'a> Replacements<'a> {
 
     fn assess_log(&self, charger: ChargerId) -> Vec<StrandedCredit> {
         let Some(log) = StoppedLog::load(self.office, charger) else { return Vec::new() };
+        let ending = AbandonedLogs::new(self.office).find_ending(charger);
+        let terminal_outflows = match ending {
+            Some(LogEnding::Terminal(head)) => AbandonedLogs::new(self.office).sum_outflows(charger, head),
+            _ => None,
+        };
+        let find_escrow_wh = |driver, position: &Position| match (ending, &terminal_outflows) {
+            (None, _) => log.find_lowest_escrow_wh(driver, position),
+            (Some(LogEnding::Awaited), _) => None,
+            (_, Some(outflows)) => {
+                let outflow_wh = outflows.get(&driver).unwrap_or(&position.outflow).sum_net_wh();
+                Some((position.funded_wh - outflow_wh).clamp(0, MAX_AMOUNT_WH.into()) as u32)
+            }
+            // Nobody waits for the validators of an abandoned log. What they do not bound is in doubt.
+            (_, None) => log.find_lowest_escrow_wh(driver, position).or(Some(0)),
+        };
         let assess_driver = |driver| {
             let position = CreditPositions::new(self.office).get_position(driver, charger);
             let unclosed_wh = sum_unclosed_wh(self.office, driver, charger);
@@ -246,8 +289,7 @@ impl<'a> Replacements<'a> {
                 .doubts_wh
                 .get(&(driver, charger))
                 .map_or(0, |&doubt_wh| doubt_wh.min(credit_wh.max(0)));
-            let (waiting_wh, replaceable_wh) = log
-                .find_lowest_escrow_wh(driver, &position)
+            let (waiting_wh, replaceable_wh) = find_escrow_wh(driver, &position)
                 .map_or((credit_wh - known_doubt_wh, 0), |wh| (0, i64::from(wh).min(credit_wh.max(0))));
             let compensated_wh = self.office.books.compensations_wh.get(&(driver, charger)).copied().unwrap_or(0);
             let [waiting_wh, replaceable_wh] =

@@ -13,7 +13,7 @@ impl Office {
     /// Silent ones count, because to an office that is cut off most validators are silent.
     pub fn list_time_witnesses(&self) -> BTreeSet<ChargerId> {
         let is_in_service = |&charger: &ChargerId| {
-            self.node.is_in_good_standing(charger) && !PendingLogs::new(self).is_unissued(charger)
+            self.node.is_charger_in_good_standing(charger) && !PendingLogs::new(self).is_unissued(charger)
         };
         let chargers = self.node.get_replica().get_directory().list_chargers();
         let valleys = BTreeSet::from_iter(chargers.filter(|(id, _)| is_in_service(id)).map(|(_, info)| &*info.valley));

@@ -140,7 +140,7 @@ impl<'a> ValidatorSets<'a> {
         let planned_slack = set.count_blocking_nodes(&|_| false) - 1;
         let is_lost = |id| is_silent(id) || !Standing::new(self.office, id).is_eligible();
         let convicted_count =
-            set.collect_nodes().iter().filter(|id| self.office.node.get_evidence().contains_key(id)).count();
+            set.collect_nodes().iter().filter(|&&id| self.office.node.find_conviction(id).is_some()).count();
         let remaining_slack = set.count_blocking_nodes(&is_lost).checked_sub(1);
         remaining_slack.is_none_or(|slack| slack < planned_slack && 2 * slack <= planned_slack)
             || !status.stop_set.is_satisfied_by(&|id| !is_lost(id))
@@ -158,9 +158,9 @@ impl<'a> ValidatorSets<'a> {
     fn describe_validators(self, status: PlanStatus, statuses: &ValidatorStatuses) -> ValleyValidators {
         let (directory, set) = (self.office.node.get_replica().get_directory(), &status.quorum_set);
         let (usable, stopped): (Vec<_>, Vec<_>) =
-            set.collect_nodes().into_iter().partition(|&id| self.office.node.is_in_good_standing(id));
+            set.collect_nodes().into_iter().partition(|&id| self.office.node.is_charger_in_good_standing(id));
         let (convicted, retired): (Vec<_>, Vec<_>) =
-            stopped.iter().partition(|id| self.office.node.get_evidence().contains_key(id));
+            stopped.iter().partition(|&&id| self.office.node.find_conviction(id).is_some());
         let absent = usable.iter().copied().filter(|id| status.silent_validators.contains(id));
         let (cut_off, silent): (Vec<_>, Vec<_>) =
             absent.partition(|&id| statuses.get_presence(id, &status) == Presence::CutOff);
@@ -175,7 +175,9 @@ impl<'a> ValidatorSets<'a> {
         let time = self.office.node.get_last_contact_time().unwrap_or(directory.get_roster().start_time);
         let accepted_tolerance = Roads::new(self.office).find_accepted_tolerance(&status.valley, time);
         let expected_tolerance = accepted_tolerance.map_or(expected_tolerance, |count| count.min(expected_tolerance));
-        let list_names = |ids: &[ChargerId]| ids.iter().map(|&id| directory.format_charger(id)).collect();
+        let list_names = |ids: &[ChargerId]| {
+            ids.iter().map(|&id| directory.format_charger(directory.find_current_log(id))).collect()
+        };
         ValleyValidators {
             byzantine_tolerance,
             has_reduced_tolerance: byzantine_tolerance < expected_tolerance.max(1),
@@ -191,7 +193,7 @@ impl<'a> ValidatorSets<'a> {
             silent: list_names(&silent),
             cut_off: list_names(&cut_off),
             retiring: list_names(&Vec::from_iter(
-                usable.iter().copied().filter(|&id| !Destinations::new(self.office).can_hold_credit(id)),
+                usable.iter().copied().filter(|&id| !Destinations::new(self.office).is_in_service(id)),
             )),
             unissued: list_names(&Vec::from_iter(
                 usable.iter().copied().filter(|&id| PendingLogs::new(self.office).is_unissued(id)),
@@ -241,11 +243,18 @@ impl<'a> PlanPublisher<'a> {
     ///
     /// It waits while a charger runs a release that could not read the ratifications that follow.
     pub fn close_plans(&mut self, ignores_unswitched_logs: bool, time: i64) -> Result<Vec<String>, OfficeError> {
-        let is_due = |status: &PlanStatus| {
-            status.has_earlier_open_plan
-                && status.is_handed_over
-                && (ignores_unswitched_logs || status.unswitched_logs.is_empty())
-        };
+        self.close_selected_plans(
+            |status| status.is_handed_over && (ignores_unswitched_logs || status.unswitched_logs.is_empty()),
+            time,
+        )
+    }
+
+    pub(crate) fn close_selected_plans(
+        &mut self,
+        is_selected: impl Fn(&PlanStatus) -> bool,
+        time: i64,
+    ) -> Result<Vec<String>, OfficeError> {
+        let is_due = |status: &PlanStatus| status.has_earlier_open_plan && is_selected(status);
         let mut valleys = Vec::new();
         for status in Vec::from_iter(self.office.node.list_plan_statuses().filter(is_due)) {
             if let PlanId::Published(plan) = status.plan

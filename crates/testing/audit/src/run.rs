@@ -152,7 +152,25 @@ impl<'a> Run<'a> {
     }
 
     pub fn count_final_entries(&self) -> u64 {
-        self.logs.iter().map(|log| log.chunk_by(|a, b| a.sequence == b.sequence).count() as u64).sum()
+        let entries = self.logs.iter().flat_map(|log| log.chunk_by(|a, b| a.sequence == b.sequence));
+        entries.filter(|entry| !self.is_booked(entry[0].charger, entry[0].sequence)).count() as u64
+    }
+
+    /// Returns whether the entry is in the ledger only because it lies under the terminal head of an abandoned log.
+    pub fn is_booked(&self, charger: ChargerId, sequence: u64) -> bool {
+        let mut logs = self.record.abandoned_logs.iter();
+        logs.any(|log| log.charger == charger && (log.final_length..log.length).contains(&sequence))
+    }
+
+    /// Returns the sequence number at which the log starts that `charger` has not abandoned, or `u64::MAX` without one.
+    pub fn find_current_start(&self, charger: ChargerId) -> u64 {
+        let logs = self.record.abandoned_logs.iter().filter(|log| log.charger == charger);
+        logs.map(|log| log.successor_log.map_or(u64::MAX, |_| log.length)).max().unwrap_or(0)
+    }
+
+    /// Returns whether the last log of `charger` is abandoned, so that its pending entries are left to the treasurer.
+    pub fn has_no_log(&self, charger: ChargerId) -> bool {
+        self.find_current_start(charger) == u64::MAX
     }
 
     /// Returns the finality rows of observers that are never tampered with.

@@ -20,6 +20,7 @@ use cowbridge_scenario::{FaultKind, Scenario};
 use cowbridge_storage::MemoryDisk;
 
 use crate::observer::read_ledger;
+use crate::successor_logs::{book_ended_logs, read_abandoned_logs};
 use crate::treasurer::Treasurer;
 use crate::world::derive_key;
 use crate::{OfficeCommand, Radio, World, run_contact};
@@ -158,7 +159,7 @@ impl OfficeClerk {
     }
 
     /// A restored office may lack an enrolment that the phone knows. Like the office's service, it then chooses other
-    /// chargers for that part of the request.
+    /// chargers for that part of the request. A part for an abandoned log goes to its successor.
     fn redirect_unknown_parts(&self, request: &TopUpRequest) -> anyhow::Result<TopUpRequest> {
         let directory = self.office.get_node().get_replica().get_directory();
         let driver = self.office.get_registry()?.find_driver(&request.key);
@@ -166,7 +167,7 @@ impl OfficeClerk {
             (Some(driver), None) if self.has_restore && charger != RESERVE => {
                 split_amount(amount_wh, &Destinations::new(&self.office).choose_destinations(driver, charger))
             }
-            _ => vec![(charger, amount_wh)],
+            _ => vec![(directory.find_current_log(charger), amount_wh)],
         };
         Ok(TopUpRequest { parts_wh: request.parts_wh.iter().flat_map(redirect_part).collect(), ..request.clone() })
     }
@@ -215,13 +216,22 @@ impl OfficeClerk {
             self.visit_office(plug_in)?;
         }
         let is_held = self.treasurer.review_hold(&mut self.office, time)?;
-        let retiring_chargers = self.treasurer.list_retirement_notices(time).map(|(charger, _)| charger);
-        Replacements::new(&mut self.office).set_retiring_chargers(retiring_chargers.collect());
+        let retiring_logs = self.list_retirement_notices(time).into_iter().map(|(log, _)| log).collect();
+        Replacements::new(&mut self.office).set_retiring_chargers(retiring_logs);
+        Replacements::new(&mut self.office).set_destroyed_chargers(self.treasurer.list_reported_chargers(time));
+        book_ended_logs(&mut self.office)?;
         ValidatorPlanner::new(&mut self.office).set_installation(self.treasurer.describe_installation());
         if !is_held {
             self.treasurer.run_due_commands(&mut self.office, time)?;
         }
         list_duties(is_held).try_for_each(|duty| self.run_duty(duty.kind, time).context(duty.name))
+    }
+
+    /// Lists the current log of each charger with a notice, and the end of its grace period.
+    fn list_retirement_notices(&self, time: i64) -> Vec<(ChargerId, i64)> {
+        let directory = self.office.get_node().get_replica().get_directory();
+        let notices = self.treasurer.list_retirement_notices(time);
+        notices.map(|(charger, due_time)| (directory.find_current_log(charger), due_time)).collect()
     }
 
     fn run_duty(&mut self, kind: DutyKind, time: i64) -> anyhow::Result<()> {
@@ -241,7 +251,7 @@ impl OfficeClerk {
                 _ => {}
             },
             DutyKind::Retirements => {
-                let notices = self.treasurer.list_retirement_notices(time);
+                let notices = self.list_retirement_notices(time).into_iter();
                 for (charger, due_time) in notices.filter(|&(_, due_time)| due_time <= time) {
                     let receipts = OutstandingReceipts::new(&self.office);
                     if receipts.is_valley_cut_off(charger, due_time) {
@@ -284,6 +294,7 @@ impl OfficeClerk {
     }
 
     pub fn list_balances(&mut self) -> anyhow::Result<Vec<audit::Balance>> {
+        book_ended_logs(&mut self.office)?;
         let convert = |balance: cowbridge_office::Balance| audit::Balance {
             driver: self.driver_indexes[&balance.driver],
             granted_wh: balance.granted_wh,
@@ -302,7 +313,12 @@ impl OfficeClerk {
             replica.get_processed_claim(log).filter(|claim| claim.length > 0).map(|claim| claim.hash)
         };
         let is_equal = replica.list_log_ids().all(|log| find_hash(replica, log) == find_hash(first_replica, log));
-        (!is_equal).then(|| read_ledger(replica, &self.driver_indexes, &mut Metrics::default())).transpose()
+        if is_equal {
+            return Ok(None);
+        }
+        let mut rows = read_ledger(replica, &self.driver_indexes, &mut Metrics::default())?;
+        read_abandoned_logs(self.office.get_node(), &self.driver_indexes, &mut rows);
+        Ok(Some(rows))
     }
 
     fn visit_office(&mut self, plug_in: PlugIn) -> anyhow::Result<()> {

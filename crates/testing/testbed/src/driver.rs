@@ -8,6 +8,7 @@ use cowbridge_storage::Disk;
 use serde::{Deserialize, Serialize};
 
 use crate::radio::run_garbled_contact;
+use crate::successor_logs::pack_sequence;
 use crate::tamper::Garbler;
 use crate::{Radio, World};
 
@@ -83,10 +84,10 @@ impl Driver {
     }
 
     pub(crate) fn record_receipt(row: &mut audit::PlugIn, contact: &Contact, receipt: &Receipt, receipt_ms: f64) {
-        let ReceiptTerms { sequence, entry_hash, paid_wh, .. } = receipt.terms;
+        let ReceiptTerms { entry_hash, paid_wh, .. } = receipt.terms;
+        let sequence = pack_sequence(contact.charger, receipt.terms.get_entry_id());
         row.delivered_wh = contact.delivered_wh.min(paid_wh);
-        row.outcome =
-            audit::Outcome::Receipt(audit::Receipt { sequence: sequence.into(), entry_hash, paid_wh, receipt_ms });
+        row.outcome = audit::Outcome::Receipt(audit::Receipt { sequence, entry_hash, paid_wh, receipt_ms });
     }
 
     fn update_backup(&mut self) {
@@ -193,8 +194,10 @@ impl Driver {
 
     /// A plan for a charger that the phone knows to be convicted is dropped, as a driver would.
     pub fn plan_stop(&mut self, plan: &TripPlan) -> anyhow::Result<()> {
-        if let Some(phone) = self.phone.as_mut().filter(|phone| phone.is_usable(plan.charger)) {
-            phone.plan_stop(plan.charger, plan.amount_wh, None, plan.time)?;
+        let Some(phone) = &mut self.phone else { return Ok(()) };
+        let log = phone.get_directory().find_current_log(plan.charger);
+        if phone.is_usable(log) {
+            phone.plan_stop(log, plan.amount_wh, None, plan.time)?;
         }
         Ok(())
     }

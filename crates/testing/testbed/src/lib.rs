@@ -20,6 +20,7 @@ mod schedule;
 mod short_contacts;
 mod sim;
 mod site;
+mod successor_logs;
 mod tamper;
 mod treasurer;
 mod update_observer;

@@ -10,6 +10,7 @@ use cowbridge_scenario::{DAY_S, Scenario};
 use cowbridge_sync::{RecordSet, pack_records};
 use serde::{Deserialize, Serialize};
 
+use crate::successor_logs::join_charger_logs;
 use crate::update_observer::UpdateObserver;
 
 /// Per charger. Before the drain has ended, nearly every log differs.
@@ -40,6 +41,11 @@ impl ObservationScope {
             drain_midpoint_time: scenario.get_drain_midpoint_time(),
             head_probes: audit::HeadProbes::select(scenario),
         }
+    }
+
+    /// Includes successor logs.
+    fn list_tampered_logs(&self, replica: &Replica) -> BTreeSet<ChargerId> {
+        self.tampered_logs.iter().flat_map(|&log| replica.get_directory().list_charger_logs(log)).collect()
     }
 }
 
@@ -104,6 +110,7 @@ impl Observer {
         if node.require_storage().is_err() {
             return;
         }
+        let tampered_logs = scope.list_tampered_logs(replica);
         let describe_entry = |charger, sequence: u32| {
             let entry_hash = replica.get_hash(charger, sequence + 1)?;
             Some(audit::Finality { time, observer, charger, sequence: sequence.into(), entry_hash })
@@ -144,13 +151,13 @@ impl Observer {
         if self.reported_day.replace(time / DAY_S) != Some(time / DAY_S) {
             let [held_entry_count, final_entry_count] =
                 [Replica::get_held_length, Replica::get_final_length].map(|get_length| {
-                    let logs = replica.list_log_ids().filter(|log| !scope.tampered_logs.contains(log));
+                    let logs = replica.list_log_ids().filter(|log| !tampered_logs.contains(log));
                     logs.map(|log| u64::from(get_length(replica, log))).sum()
                 });
             observation.progress.push(audit::Progress { time, observer, held_entry_count, final_entry_count });
         }
         self.update_observer.observe_updates(observer, node, time, &mut observation.updates);
-        for &log in &scope.tampered_logs {
+        for &log in &tampered_logs {
             let final_length = replica.get_final_length(log);
             // A restarted process repeats only the last entry of what it has reported before.
             let reported_length = self.reported_lengths.entry(log).or_insert(final_length.saturating_sub(1));
@@ -175,6 +182,7 @@ impl Observer {
 /// Orders the rows that observers have added, and keeps only the earliest one for each entry of a tampered log. It drops
 /// those about chargers that the office has enrolled during the run, for which `scenario` has no identifier.
 pub(crate) fn sort_observations(record: &mut audit::RunRecord, scenario: &Scenario) {
+    join_charger_logs(record);
     let is_in_scenario = |charger: ChargerId| charger.to_index() < scenario.chargers.len();
     record.updates.retain(|row| row.peer.is_none_or(is_in_scenario));
     record.differences.retain(|row| is_in_scenario(row.charger));
@@ -210,10 +218,8 @@ impl ReplicaReport {
         scope: &ObservationScope,
         get_common_length: impl Fn(ChargerId) -> u32,
     ) -> Self {
-        let mut late_rows = Vec::new();
-        for &log in
-            scope.tampered_logs.iter().filter(|&&log| replica.get_processed_length(log) > get_common_length(log))
-        {
+        let (tampered_logs, mut late_rows) = (scope.list_tampered_logs(replica), Vec::new());
+        for &log in tampered_logs.iter().filter(|&&log| replica.get_processed_length(log) > get_common_length(log)) {
             // If the archive is damaged, `check` reports the missing rows.
             replica.replay_final_entries(&mut LogState::new(log), |entry| {
                 if entry.sequence >= get_common_length(log) {
@@ -222,14 +228,19 @@ impl ReplicaReport {
             });
         }
         let (mut hasher, mut honest_hasher, mut final_entry_count) = (blake3::Hasher::new(), blake3::Hasher::new(), 0);
-        for (log, claim) in replica.list_log_ids().filter_map(|log| Some((log, replica.get_processed_claim(log)?))) {
+        let list_logs = || replica.list_log_ids().filter(|&log| !replica.get_directory().is_abandoned(log));
+        for (log, claim) in list_logs().filter_map(|log| Some((log, replica.get_processed_claim(log)?))) {
             hasher.update(&claim.hash);
-            if !scope.tampered_logs.contains(&log) {
+            if !tampered_logs.contains(&log) {
                 honest_hasher.update(&claim.hash);
             }
             final_entry_count += u64::from(claim.length);
         }
-        let describe_log = |&charger: &ChargerId| audit::LogEnd {
+        let find_last_log = |&charger: &ChargerId| {
+            let logs = replica.get_directory().list_charger_logs(charger);
+            logs.filter(|&log| replica.get_processed_length(log) > 0).last().unwrap_or(charger)
+        };
+        let describe_log = |charger| audit::LogEnd {
             observer,
             charger,
             final_length: replica.get_processed_length(charger).into(),
@@ -240,7 +251,7 @@ impl ReplicaReport {
             unapplied_count: (replica.get_final_length(charger) - replica.get_processed_length(charger)).into(),
         };
         let (ledger_digest, honest_digest) = (hasher.finalize().into(), Some(honest_hasher.finalize().into()));
-        let honest_logs = replica.list_log_ids().filter(|log| !scope.tampered_logs.contains(log));
+        let honest_logs = list_logs().filter(|log| !tampered_logs.contains(log));
         let mut certified_hasher = blake3::Hasher::new();
         for head in honest_logs.filter_map(|log| replica.get_certified_claim(log)) {
             certified_hasher.update(&head.hash);
@@ -255,7 +266,7 @@ impl ReplicaReport {
                 certified_digest,
             },
             compact_ends: list_log_ends(replica),
-            log_ends: scope.tampered_logs.union(&scope.destroyed_logs).map(describe_log).collect(),
+            log_ends: scope.tampered_logs.union(&scope.destroyed_logs).map(find_last_log).map(describe_log).collect(),
             late_rows,
         }
     }
@@ -357,7 +368,7 @@ fn list_differences(observer: ChargerId, ends: &[LogEnd], reference: &[LogEnd]) 
 }
 
 /// Lists at least one row. `find_driver` takes a driver's number.
-fn list_ledger_rows(
+pub(crate) fn list_ledger_rows(
     entry: &AppliedEntry,
     find_driver: impl Fn(DriverId) -> Option<u32>,
 ) -> impl Iterator<Item = audit::LedgerRow> {

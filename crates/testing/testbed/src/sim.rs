@@ -21,6 +21,7 @@ use crate::interleaving::create_link;
 use crate::observer::sort_observations;
 use crate::short_contacts::{CutRadio, Shortening, draw_contact_lengths};
 use crate::site::Site;
+use crate::successor_logs::read_abandoned_logs;
 use crate::tamper::Accomplice;
 use crate::world::{Histories, derive_key};
 use crate::{
@@ -345,10 +346,10 @@ impl Simulation<'_> {
     }
 
     fn record_plug_in(&self, index: usize, row: audit::PlugIn) {
-        if let (Ok(position), Some(receipt)) =
-            (self.samples.binary_search_by_key(&index, |sample| sample.0), row.get_receipt())
+        if let (Ok(position), Some(sample)) =
+            (self.samples.binary_search_by_key(&index, |sample| sample.0), Sample::from_plug_in(&row))
         {
-            self.samples[position].1.get_or_init(|| Sample { charger: row.charger, sequence: receipt.sequence as u32 });
+            self.samples[position].1.get_or_init(|| sample);
         }
         self.plug_ins[index].get_or_init(|| row);
     }
@@ -385,7 +386,8 @@ impl Simulation<'_> {
                 clerk.compare_wallet(wallet, scenario.get_end_time(), &mut metrics)?;
             }
         }
-        let first_replica = get_replica(ChargerId(0)).context("the first charger is not running")?;
+        let first_node = sites[0].firmware.as_ref().context("the first charger is not running")?.get_node();
+        let first_replica = first_node.get_replica();
         let mut record = RunRecord {
             plug_ins: self.plug_ins.into_iter().filter_map(OnceLock::into_inner).collect(),
             ledger: read_ledger(first_replica, &clerk.driver_indexes, &mut metrics)?,
@@ -396,6 +398,7 @@ impl Simulation<'_> {
             metrics: Some(metrics),
             ..RunRecord::default()
         };
+        record.abandoned_logs = read_abandoned_logs(first_node, &clerk.driver_indexes, &mut record.ledger);
         let reports = survivors.iter().filter_map(|&charger| {
             let get_common_length = |log| first_replica.get_processed_length(log);
             Some(ReplicaReport::new(charger, get_replica(charger)?, &self.observation_scope, get_common_length))

@@ -1,10 +1,10 @@
 //! The treasurer in a replay: runs the office's commands at given times, and ends its holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_office::{
-    ChargerLifecycle, Installation, Office, PlanPublisher, RecordRecovery, ReleaseContents, ReleasePublisher,
-    ValidatorSets,
+    ChargerLifecycle, FormatActivation, Installation, LogAbandoner, Office, PlanPublisher, RecordRecovery,
+    ReleaseContents, ReleasePublisher, ValidatorSets,
 };
 use cowbridge_protocol::{ChargerId, ChargerInfo, SecretKey, SoftwareVersion};
 use cowbridge_scenario::{DAY_S, Fault, FaultKind, Road, Scenario};
@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 
 /// From the destruction of a charger to its retirement.
 const RETIREMENT_GRACE_S: i64 = 7 * DAY_S;
+/// From the destruction of a whole valley to its report, and between two decisions about blocked logs.
+const DECISION_INTERVAL_S: i64 = DAY_S;
 /// The duration of a hold that a lost record causes by returning after the treasurer has resumed.
 const REPEATED_HOLD_S: i64 = DAY_S;
 pub(crate) const PUBLICATION_DURATION_S: i64 = 60 * DAY_S;
@@ -52,6 +54,8 @@ pub enum OfficeCommandKind {
     PublishRelease {
         byte_count: u32,
     },
+    /// Runs `office abandon-log --blocked`, after it has activated the format for that.
+    AbandonBlockedLogs,
 }
 
 pub(crate) struct Treasurer {
@@ -60,7 +64,22 @@ pub(crate) struct Treasurer {
     /// Indexes into `commands`.
     pub completed_commands: BTreeSet<usize>,
     restores: Vec<Fault>,
+    /// The chargers of wholly destroyed valleys, each with the time at which it is reported.
+    reports: Vec<(ChargerId, i64)>,
     repeated_hold_start_time: Option<i64>,
+}
+
+/// Lists the chargers of each valley that loses all its chargers at once, each with the time of its report.
+fn list_valley_destructions(scenario: &Scenario) -> Vec<(ChargerId, i64)> {
+    let destructions = scenario.faults.iter().filter(|fault| fault.kind == FaultKind::Destroy);
+    let times = BTreeMap::from_iter(destructions.map(|fault| (ChargerId(fault.target), fault.time)));
+    let has_lost_valley = |&(&charger, time): &(&ChargerId, &i64)| {
+        let mut others = ChargerId::enumerate(&scenario.chargers)
+            .filter(|&(id, other)| id != charger && other.valley == scenario.chargers[charger].valley)
+            .peekable();
+        others.peek().is_some() && others.all(|(id, _)| times.get(&id) == Some(time))
+    };
+    times.iter().filter(has_lost_valley).map(|(&charger, time)| (charger, time + DECISION_INTERVAL_S)).collect()
 }
 
 impl Treasurer {
@@ -70,13 +89,20 @@ impl Treasurer {
             time: fault.time,
             kind: OfficeCommandKind::RetireCharger { charger: ChargerId(fault.target), grace_s: RETIREMENT_GRACE_S },
         });
-        let mut commands = Vec::from_iter(commands.iter().cloned().chain(retirements));
+        let reports = list_valley_destructions(scenario);
+        let decision_times =
+            reports.iter().map(|&(_, time)| time).min().into_iter().flat_map(|first_time| {
+                (first_time..=scenario.get_last_sale_time()).step_by(DECISION_INTERVAL_S as usize)
+            });
+        let decisions = decision_times.map(|time| OfficeCommand { time, kind: OfficeCommandKind::AbandonBlockedLogs });
+        let mut commands = Vec::from_iter(commands.iter().cloned().chain(retirements).chain(decisions));
         commands.sort_by_key(|command| command.time);
         let restores = scenario.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::RestoreOffice { .. }));
         Self {
             commands,
             completed_commands: BTreeSet::new(),
             restores: restores.cloned().collect(),
+            reports,
             repeated_hold_start_time: None,
         }
     }
@@ -113,6 +139,10 @@ impl Treasurer {
         })
     }
 
+    pub fn list_reported_chargers(&self, time: i64) -> Vec<ChargerId> {
+        self.reports.iter().filter(|report| report.1 <= time).map(|report| report.0).collect()
+    }
+
     pub fn run_due_commands(&mut self, office: &mut Office, time: i64) -> anyhow::Result<()> {
         let due_commands = &self.commands[..self.commands.partition_point(|command| command.time <= time)];
         for (index, command) in due_commands.iter().enumerate() {
@@ -133,6 +163,14 @@ impl Treasurer {
                         ValidatorSets::new(office).list_validators().iter().any(|row| row.has_earlier_open_plan);
                     if has_open_plan && !due_commands[index..].iter().any(is_plan) {
                         continue;
+                    }
+                }
+                OfficeCommandKind::AbandonBlockedLogs => {
+                    let logs = LogAbandoner::new(office).list_blocked_logs(time)?;
+                    if !logs.is_empty() {
+                        FormatActivation::new(office).activate_format(true, time)?;
+                        let draft = LogAbandoner::new(office).draft_abandonment(&logs, time)?;
+                        LogAbandoner::new(office).sign_abandonment(draft, true, time)?;
                     }
                 }
                 OfficeCommandKind::RetireCharger { .. } | OfficeCommandKind::DeclarePlannedSets => {}

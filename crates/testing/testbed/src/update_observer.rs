@@ -16,6 +16,8 @@ pub(crate) struct UpdateObserver {
     /// The final transfers to the charger that it had not taken in at the previous call, as (source, sequence number).
     incoming_transfers: BTreeSet<(ChargerId, u32)>,
     records: RecordSet,
+    /// The last successor log of the charger whose first entry has been final.
+    final_successor: Option<ChargerId>,
     /// The kinds that are already written, each with its publication time.
     release_rows: BTreeSet<(UpdateKind, u64)>,
 }
@@ -40,6 +42,11 @@ impl UpdateObserver {
                 }
             }
             self.own_length += 1;
+        }
+        if let Some(log) = replica.get_own_log().filter(|&log| log != observer && replica.get_final_length(log) > 0)
+            && self.final_successor.replace(log) != Some(log)
+        {
+            push_row(UpdateKind::SuccessorFinal, None, log.0.into());
         }
         let incoming = replica.list_notices().filter(|&(source, notice)| {
             matches!(notice.kind, NoticeKind::IncomingTransfer { .. })

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_office_service::retirement::{DecideLateSales, ListLateSales};
+use cowbridge_office_service::retirement::{AcceptAuthorizedSales, DecideLateSales, ListLateSales};
 use cowbridge_treasury::LateSaleRow;
 
 use super::Client;
@@ -22,6 +22,8 @@ pub struct Arguments {
 enum Decision {
     /// Bill the members and pay the host. A member whose credit was replaced owes its value. This cannot be undone
     Accept(Selection),
+    /// Accept the open sales of all chargers, except those whose authorization is unknown. This cannot be undone
+    AcceptAll,
     /// Bill nobody and pay no host. Late closes of final payments lower the bill, so they are booked, unless you name one
     Reject(Selection),
 }
@@ -41,6 +43,7 @@ pub fn run_command(client: &Client, Arguments { decision, csv }: Arguments) -> a
     let sales = match decision {
         None => client.call(ListLateSales)?,
         Some(Decision::Accept(selection)) => decide_sales(selection, true)?,
+        Some(Decision::AcceptAll) => client.call(AcceptAuthorizedSales)?,
         Some(Decision::Reject(selection)) => decide_sales(selection, false)?,
     };
     let describe_sale = |sale: &LateSaleRow| {

@@ -1,5 +1,6 @@
 //! `cowbridge office`: parses arguments into the requests of the office service, and prints the replies.
 
+mod abandon_log;
 mod account;
 mod alarms;
 mod allowance;
@@ -58,6 +59,8 @@ enum Command {
     EnrollCharger(enroll_charger::Arguments),
     /// Retire a dead charger, and answer a machine's request with a successor that gets its host and its drivers' credit
     ReplaceCharger(replace_charger::Arguments),
+    /// Give up a log that cannot become final, so that its charger continues in a successor log. This cannot be undone
+    AbandonLog(abandon_log::Arguments),
     /// Exchange updates with phones, keep the books, and serve the web console
     Serve(serve::Arguments),
     #[command(flatten)]
@@ -147,6 +150,7 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
         Command::Init(arguments) => init::run_command(client, arguments)?,
         Command::EnrollCharger(arguments) => enroll_charger::run_command(client, arguments)?,
         Command::ReplaceCharger(arguments) => replace_charger::run_command(client, arguments)?,
+        Command::AbandonLog(arguments) => abandon_log::run_command(client, arguments)?,
         Command::Serve(arguments) => match serve::run_server(client.get_directory()?, arguments, json)? {},
         Command::Import(command) => import::run_command(client, command)?,
         Command::Account(command) => account::run_command(client, command)?,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cowbridge_fba::PlanConsent;
-use cowbridge_protocol::{ChargerId, Scope};
+use cowbridge_protocol::{ChargerId, Directory, Scope};
 use cowbridge_sync::StatementCache;
 use serde::{Deserialize, Serialize};
 
@@ -115,6 +115,7 @@ impl ActivityTable {
                 self.store_plan_consent(id, statement.counter, statement.extensions.read_plan_consent());
             }
         }
+        self.merge_successor_rows(replica.get_directory());
         self.timeouts.record_arrivals(&signers, replica.get_directory(), time);
         for (&id, activity) in &mut self.rows {
             let timeout_s = self.timeouts.get_timeouts(id, replica.get_directory()).signature_s;
@@ -125,6 +126,19 @@ impl ActivityTable {
             if !signers.is_empty() {
                 let is_overdue = time - activity.signature_time > timeout_s;
                 activity.overdue_time = is_overdue.then(|| activity.overdue_time.unwrap_or(time).min(time));
+            }
+        }
+    }
+
+    /// A charger signs statements under its first index, and entries under that of its current log.
+    fn merge_successor_rows(&mut self, directory: &Directory) {
+        for voter in directory.list_abandoned_logs().filter(|&log| !directory.is_successor_log(log)) {
+            let ids = [voter, directory.find_current_log(voter)];
+            let newest = ids.iter().filter_map(|id| self.rows.get(id)).max_by_key(|row| row.signature_time).copied();
+            for (id, newest) in ids.into_iter().filter_map(|id| Some((id, newest?))) {
+                if let Some(row) = self.rows.get_mut(&id) {
+                    (row.signature_time, row.overdue_time) = (newest.signature_time, newest.overdue_time);
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Everything that the console can change.
 
+pub mod abandonments;
 pub mod accounts;
 pub mod bank_files;
 pub mod books;
@@ -27,6 +28,9 @@ use crate::view::{Download, View};
 use crate::widgets::{format_url, render_facts};
 
 pub const OPERATIONS: &[&Operation] = &[
+    &abandonments::ABANDON_BLOCKED_LOGS,
+    &abandonments::ABANDON_LOG,
+    &abandonments::ACCEPT_LATE_SALES,
     &accounts::BLOCK,
     &accounts::CLOSE_ACCOUNT,
     &accounts::COLLECT,

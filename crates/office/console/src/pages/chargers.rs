@@ -15,6 +15,7 @@ use super::charger_health::{ProblemKind, assess_chargers, render_charger_table};
 use crate::format::{format_age, format_count, format_date, format_kwh, format_last_entry, format_number};
 use crate::forms::render_select;
 use crate::layout::Page;
+use crate::operations::abandonments::{ABANDON_LOG, ACCEPT_LATE_SALES};
 use crate::operations::chargers::{
     CANCEL_RETIREMENT, CORRECT_PAYOUT, DECIDE_LATE_SALE, IMPORT_CHARGERS, RELEASE_PAYOUT, RETIRE, SET_FIRST_ENTRY,
     SET_HOST, render_credit_table,
@@ -130,6 +131,7 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
             (INSTALL.render_button(view, &parameters))
         }
         (REPLACE.render_button(view, &parameters))
+        (ABANDON_LOG.render_button(view, &parameters))
     };
     Ok(Page::new(format!("Charger {}", charger.name), body).with_actions(actions).with_parent("/chargers"))
 }
@@ -204,7 +206,7 @@ fn render_consequences<'a>(
     let columns = ["Member", ">Replaced", ">To be replaced", ">In doubt", ">Paid, delivery unknown", ""];
     let rows = drivers.into_iter().map(describe_driver);
     Ok(html! {
-        p { (charger.row.proof.as_deref().unwrap_or("The office retired it. There is no proof against it.")) }
+        p { (charger.row.proof.as_deref().unwrap_or("The office retired it, or abandoned its log. There is no proof against it.")) }
         (render_facts! {
             "Affected members" => charger.affected_drivers.len(),
             "Withheld payout" => render_withheld_payout(view, charger),
@@ -269,5 +271,7 @@ pub fn render_proofs(view: &View) -> anyhow::Result<Page> {
         }
         (render_pager(view, page.has_more)?)
     };
-    Ok(Page::new("Proofs and retirements", body))
+    let has_open_sale = view.query(ListLateSales)?.iter().any(|sale| sale.state == LateSaleState::Open);
+    let actions = html! { @if has_open_sale { (ACCEPT_LATE_SALES.render_button(view, &[])) } };
+    Ok(Page::new("Proofs and retirements", body).with_actions(actions))
 }

@@ -9,6 +9,7 @@ use maud::html;
 
 use crate::format::{format_count, format_kwh};
 use crate::layout::Page;
+use crate::operations::abandonments::ABANDON_BLOCKED_LOGS;
 use crate::operations::policies::{
     CLOSE_PLANS, DISABLE_AUTOMATIC_PLANS, ENABLE_AUTOMATIC_PLANS, PLAN_ALLOWANCES, PUBLISH_PLAN, REVOKE_ALLOWANCES,
     SIGN_ALLOWANCES,
@@ -95,6 +96,7 @@ pub fn render_validators(view: &View) -> anyhow::Result<Page> {
         (toggle.render_button(view, &[]))
         @for operation in [DECLARE_ROAD, IMPORT_ROADS] { (operation.render_button(view, &[])) }
         @if valleys.iter().any(|valley| valley.has_earlier_open_plan) { (CLOSE_PLANS.render_button(view, &[])) }
+        (ABANDON_BLOCKED_LOGS.render_button(view, &[]))
     };
     Ok(Page::new("Validators", body).with_actions(actions))
 }

@@ -1,8 +1,8 @@
 //! Retiring a charger. Silence is never a cause: a charger behind a closed road is still selling.
 
 use cowbridge_office::{
-    Alarm, AlarmKind, Balances, ChargerLifecycle, Destinations, LateSales, OfficeError, OutstandingReceipts,
-    ReceiptWait, Replacements, ValidatorPlanner,
+    AbandonedLogs, Alarm, AlarmKind, Balances, ChargerLifecycle, Destinations, LateSales, OfficeError,
+    OutstandingReceipts, ReceiptWait, Replacements, ValidatorPlanner,
 };
 use cowbridge_protocol::{ChargerId, Operation};
 use cowbridge_treasury::{
@@ -12,6 +12,9 @@ use cowbridge_treasury::{
 use serde::{Deserialize, Serialize};
 
 use super::Bookkeeper;
+
+/// Twice what an abandonment takes to reach its charger, and the first entry of the successor log to become final.
+const SUCCESSOR_TIMEOUT_S: i64 = 10 * DAY_S;
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub enum RetirementCause {
@@ -200,6 +203,7 @@ impl Bookkeeper {
                 operation,
                 Operation::SwitchPlan { .. }
                     | Operation::Report(_)
+                    | Operation::ContinueLog(_)
                     | Operation::SelectEpoch(_)
                     | Operation::SelectFormat
                     | Operation::SelectKey(_)
@@ -304,6 +308,18 @@ impl Bookkeeper {
             );
             alarms.push(Alarm { kind: AlarmKind::RetirementDelayed, subject: name, message });
         }
+        for (log, decision_time) in AbandonedLogs::new(&self.office).list_awaited_logs() {
+            if earliest_time - decision_time > SUCCESSOR_TIMEOUT_S {
+                let directory = self.office.get_node().get_replica().get_directory();
+                let name = directory.format_charger(directory.find_current_log(log));
+                let message = format!(
+                    "The sales and the credit of an abandoned log wait, because {name} has no final entry in its successor \
+                     log. Take a phone to it. If it is gone, retire it. If it cannot recover its log, or its validators are \
+                     lost again, run `office abandon-log {name}` once more"
+                );
+                alarms.push(Alarm { kind: AlarmKind::RetirementDelayed, subject: name, message });
+            }
+        }
         for notice in &notices {
             if self.is_needed_validator(notice.charger, notice.last_sequence) {
                 let name = self.office.get_node().get_replica().get_directory().format_charger(notice.charger);
@@ -325,9 +341,19 @@ impl Bookkeeper {
         is_accepted: bool,
         time: i64,
     ) -> Result<Vec<LateSaleRow>> {
+        let charger = self.get_charger(name)?;
+        self.change_late_sales(time, |index| index.decide_sales(charger, sequence, is_accepted))
+    }
+
+    /// Runs `decide` on the current late sales, and books its decisions.
+    pub(crate) fn change_late_sales(
+        &mut self,
+        time: i64,
+        decide: impl FnOnce(LateSaleIndex) -> Result<Vec<LateSaleRow>>,
+    ) -> Result<Vec<LateSaleRow>> {
         self.require_all_records()?;
         self.refresh(time)?;
-        let sales = LateSaleIndex::new(&self.treasury).decide_sales(self.get_charger(name)?, sequence, is_accepted)?;
+        let sales = decide(LateSaleIndex::new(&self.treasury))?;
         self.refresh(time).map(|()| sales)
     }
 }

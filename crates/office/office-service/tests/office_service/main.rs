@@ -1,3 +1,4 @@
+mod abandonments;
 mod allowance_plan;
 mod arrival_orders;
 mod audit_log;

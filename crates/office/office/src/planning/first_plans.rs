@@ -136,7 +136,9 @@ impl<'a> PendingLogs<'a> {
         let is_issued = |id| !self.is_unissued(id) || self.office.guard.chargers.startable_logs.contains(&id);
         self.office.node.get_replica().get_directory().get_plans().is_annulled(&status.valley)
             || !status.quorum_set.is_satisfied_by(&is_issued)
-            || !status.quorum_set.is_satisfied_by(&|id| is_issued(id) && self.office.node.is_in_good_standing(id))
+            || !status
+                .quorum_set
+                .is_satisfied_by(&|id| is_issued(id) && self.office.node.is_charger_in_good_standing(id))
                 && !self.has_started_log(&status.valley)
     }
 }

@@ -3,6 +3,7 @@
 //! Planning is slow, so it has three steps, and the second does not need the office: [`crate::ValidatorPlanner::prepare_planning`],
 //! [`PlanningTask::build_proposal`] and [`crate::ValidatorPlanner::publish_proposal`].
 
+mod abandonment;
 mod blocked_logs;
 mod first_plans;
 mod needed_sets;
@@ -24,6 +25,7 @@ use cowbridge_scenario::{DAY_S, Road};
 use cowbridge_slices::{DEFAULT_VALLEY_TOLERANCE, RoadConstraint};
 use serde::{Deserialize, Serialize};
 
+pub use self::abandonment::{AbandonmentDraft, LogAbandoner};
 pub use self::blocked_logs::{BlockCause, BlockedLog, BlockedLogs};
 pub(crate) use self::first_plans::PendingLogs;
 pub use self::first_plans::{ForcedStart, LogStarter};
@@ -474,14 +476,16 @@ impl<'a> ValidatorPlanner<'a> {
 
     /// Lists the valleys in which a log still needs `charger`, given that the other retiring validators go too.
     pub fn list_dependent_valleys(&mut self, charger: ChargerId) -> Vec<String> {
-        self.select_valleys(charger, |needs| needs.needs_validator(charger))
+        let voter = self.office.node.get_replica().get_directory().get_voter(charger);
+        self.select_valleys(charger, |needs| needs.needs_validator(voter))
     }
 
     /// Returns whether a log needs `charger`, unless that is silent: its retirement would then wait for those that wait
     /// for the seal of its log.
     pub fn must_delay_retirement(&self, charger: ChargerId) -> bool {
+        let voter = self.office.node.get_replica().get_directory().get_voter(charger);
         let must_delay = |needs: &NeededSets| {
-            needs.is_presumed_voting(charger) && needs.needs_validator(charger) && !needs.can_retire_first(charger)
+            needs.is_presumed_voting(voter) && needs.needs_validator(voter) && !needs.can_retire_first(voter)
         };
         !self.select_valleys(charger, must_delay).is_empty()
     }

@@ -14,7 +14,7 @@ use super::status::{Disqualification, Presence, Service, Signatures, Standing};
 use crate::{CreditPositions, Office, ValidatorStatuses};
 
 /// Returns `set`, a quorum set or stop set of `plan`, without the validators whose owners refuse that plan.
-fn remove_refusing_validators(office: &Office, plan: PlanId, mut set: QuorumSet) -> QuorumSet {
+pub(super) fn remove_refusing_validators(office: &Office, plan: PlanId, mut set: QuorumSet) -> QuorumSet {
     if let Some(plan) = office.node.get_replica().get_directory().get_plans().find_plan(plan) {
         let planned_set = plan.build_quorum_set();
         set.validators.retain(|&id| !is_refusing(office.node.get_plan_consents(), id, &planned_set));
@@ -61,7 +61,7 @@ impl<'a> NeededSets<'a> {
         let has_statement = |id| node.get_statements().get_statement(id, Scope::Primary).is_some();
         let (has_heard_quorum, mut visited_terms) =
             (status.quorum_set.is_satisfied_by(&has_statement), BTreeSet::new());
-        for (log, _) in logs {
+        for (log, _) in logs.filter(|&(log, _)| !replica.get_directory().is_abandoned(log)) {
             let (plan, is_stopped) = (replica.get_final_plan(log), !node.is_in_good_standing(log));
             let Some(succession) = node.find_succession(log) else { continue };
             let Some(federation) = succession.find_plan(plan).map(|own| &own.federation) else { continue };
@@ -128,7 +128,7 @@ impl<'a> NeededSets<'a> {
     }
 
     /// Returns whether an open account has credit at the stopped `log` that is neither replaced nor in doubt.
-    fn has_waiting_credit(&self, log: ChargerId) -> bool {
+    pub fn has_waiting_credit(&self, log: ChargerId) -> bool {
         let positions = CreditPositions::new(self.office);
         positions.list_drivers_at(log).into_iter().any(|driver| {
             let doubt_wh = self.office.books.doubts_wh.get(&(driver, log)).copied().unwrap_or(0);
@@ -194,7 +194,8 @@ impl<'a> NeededSets<'a> {
     /// whose return may unblock a log. The other missing validators of its set may be gone for good.
     pub fn list_needed_retired_validators(&self) -> impl Iterator<Item = ChargerId> {
         let sets = self.sets.iter().filter(|set| set.count_blocking_nodes(&|id| !self.is_confirmed(id)) <= 1);
-        let is_retired = |id| self.office.node.get_replica().get_directory().is_retired(id);
+        let directory = self.office.node.get_replica().get_directory();
+        let is_retired = |id| directory.is_retired(directory.find_current_log(id));
         let voting = sets.flat_map(QuorumSet::collect_nodes).filter(|&id| self.is_presumed_voting(id));
         let waiting_sets = self.sets.iter().filter(|set| !set.is_satisfied_by(&|id| self.is_remaining(id)));
         let awaited = self.blocked_sets.iter().chain(waiting_sets).flat_map(QuorumSet::collect_nodes);
@@ -205,7 +206,9 @@ impl<'a> NeededSets<'a> {
     /// if the newest plan is blocked already.
     pub fn find_remaining_slack(&self) -> Option<usize> {
         let is_running = |id| {
-            self.get_standing(id).can_vote() && !self.has_missing_votes(id) && self.office.node.is_in_good_standing(id)
+            self.get_standing(id).can_vote()
+                && !self.has_missing_votes(id)
+                && self.office.node.is_charger_in_good_standing(id)
         };
         let sets = self.sets.iter().chain([&self.status.quorum_set, &self.status.stop_set]);
         let slack = sets.map(|set| set.count_blocking_nodes(&|id| !self.is_remaining(id)).saturating_sub(1)).min();

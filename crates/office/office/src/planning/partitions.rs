@@ -13,8 +13,12 @@ use crate::{Office, PendingLogs, ValidatorSets, ValidatorStatuses};
 const MAX_RETURNED_PERCENT: usize = 10;
 
 pub(super) fn list_valley_chargers(office: &Office, valley: &str) -> Vec<ChargerId> {
-    let chargers = office.node.get_replica().get_directory().list_chargers();
-    chargers.filter(|(_, info)| info.valley == valley).map(|(id, _)| id).collect()
+    let directory = office.node.get_replica().get_directory();
+    directory
+        .list_chargers()
+        .filter(|&(id, info)| info.valley == valley && !directory.is_abandoned(id))
+        .map(|(id, _)| id)
+        .collect()
 }
 
 #[derive(Clone, Copy)]

@@ -22,16 +22,29 @@ pub struct PlannerRoster {
     pub roads: Vec<RoadConstraint>,
     pub(super) online_interval_s: Option<i64>,
     pub(super) timeouts: Timeouts,
+    /// By successor log.
+    voters: BTreeMap<ChargerId, ChargerId>,
 }
 
 impl PlannerRoster {
     pub fn new(directory: &Directory, candidates: BTreeSet<ChargerId>) -> Self {
         let describe_charger = |(id, info): (ChargerId, &ChargerInfo)| {
             let (latitude, longitude) = info.position.map(|(north, east)| (north.into(), east.into())).unzip();
-            (id, Charger { id: info.name.clone(), valley: info.valley.clone(), latitude, longitude })
+            (
+                id,
+                Charger {
+                    id: directory.format_charger(directory.find_current_log(id)),
+                    valley: info.valley.clone(),
+                    latitude,
+                    longitude,
+                },
+            )
         };
-        let (ids, chargers) = directory.list_chargers().map(describe_charger).unzip();
-        Self { ids, chargers, candidates, roads: Vec::new(), online_interval_s: None, timeouts: Timeouts::MIN }
+        let (logs, voters): (Vec<_>, Vec<_>) =
+            directory.list_chargers().partition(|it| directory.is_successor_log(it.0));
+        let (ids, chargers) = voters.into_iter().map(describe_charger).unzip();
+        let voters = logs.into_iter().map(|(log, _)| (log, directory.get_voter(log))).collect();
+        Self { ids, chargers, candidates, voters, roads: Vec::new(), online_interval_s: None, timeouts: Timeouts::MIN }
     }
 
     pub fn list_chargers(&self) -> &[Charger] {
@@ -40,6 +53,10 @@ impl PlannerRoster {
 
     pub fn has_candidates(&self) -> bool {
         !self.candidates.is_empty()
+    }
+
+    pub(super) fn remove_candidates(&mut self, chargers: &BTreeSet<ChargerId>) {
+        self.candidates.retain(|id| !chargers.contains(id));
     }
 
     pub fn is_candidate(&self, charger: ChargerId) -> bool {
@@ -112,7 +129,7 @@ impl PlannerRoster {
     }
 
     fn find_index(&self, id: ChargerId) -> Option<NodeIndex> {
-        self.ids.binary_search(&id).ok().map(ChargerId::from_index)
+        self.ids.binary_search(self.voters.get(&id).unwrap_or(&id)).ok().map(ChargerId::from_index)
     }
 }
 

@@ -49,8 +49,11 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
-    pub fn new(office: &Office, id: ChargerId) -> Self {
+    /// `charger` is any of its logs.
+    pub fn new(office: &Office, charger: ChargerId) -> Self {
         let (node, replica) = (&office.node, office.node.get_replica());
+        let voter = replica.get_directory().get_voter(charger);
+        let id = replica.get_directory().find_current_log(voter);
         let (directory, report) = (replica.get_directory(), Fleet::new(office).find_charger_report(id).map(|it| it.0));
         let service = match id {
             _ if !node.is_in_good_standing(id) => Service::Stopped,
@@ -60,8 +63,8 @@ impl Standing {
         };
         let disqualification = match id {
             _ if office.registry.is_stolen(id) => Some(Disqualification::Stolen),
-            _ if node.get_evidence().contains_key(&id) => Some(Disqualification::Convicted),
-            _ if directory.get_key_changes().is_excluded(id) => Some(Disqualification::Excluded),
+            _ if node.find_conviction(id).is_some() => Some(Disqualification::Convicted),
+            _ if directory.get_key_changes().is_excluded(voter) => Some(Disqualification::Excluded),
             _ if PendingLogs::new(office).is_unissued(id) => Some(Disqualification::Unissued),
             _ => report.filter(|it| it.format < directory.get_active_format()).map(|_| Disqualification::Outdated),
         };
@@ -189,7 +192,7 @@ impl<'a> ValidatorStatuses<'a> {
         let lagging = BTreeSet::from_iter(silent.chain(office.planning.readmissions.times.keys().map(|key| key.0)));
         let signatures = SignatureClassifier::new(office);
         let mut statuses = BTreeMap::new();
-        for (id, _) in directory.list_chargers() {
+        for (id, _) in directory.list_chargers().filter(|&(id, _)| !directory.is_successor_log(id)) {
             let standing = Standing::new(office, id);
             let status = ValidatorStatus {
                 standing,
@@ -210,7 +213,8 @@ impl<'a> ValidatorStatuses<'a> {
     fn assess_valleys(&mut self) {
         let directory = self.office.node.get_replica().get_directory();
         let mut chargers_by_valley = BTreeMap::<&str, Vec<_>>::new();
-        directory.list_chargers().for_each(|(id, info)| chargers_by_valley.entry(&info.valley).or_default().push(id));
+        let voters = directory.list_chargers().filter(|(id, _)| self.statuses.contains_key(id));
+        voters.for_each(|(id, info)| chargers_by_valley.entry(&info.valley).or_default().push(id));
         let count_signers = |(&valley, chargers): (&&'a str, &Vec<ChargerId>)| {
             let signers = chargers.iter().map(|&id| self.get_status(id)).filter(|status| {
                 status.standing.service != Service::Stopped && status.activity.is_some_and(|it| it.has_signed())
@@ -248,8 +252,9 @@ impl<'a> ValidatorStatuses<'a> {
             || statuses.clone().all(|(_, it)| it.standing.service == Service::Stopped)
     }
 
-    /// A plan can name a charger whose enrolment a restored office lacks.
+    /// `id` is any log of the charger. A plan can name a charger whose enrolment a restored office lacks.
     pub fn get_status(&self, id: ChargerId) -> ValidatorStatus {
+        let id = self.office.node.get_replica().get_directory().get_voter(id);
         self.statuses.get(&id).copied().unwrap_or_else(|| ValidatorStatus {
             standing: Standing::new(self.office, id),
             signatures: Signatures::Overdue,

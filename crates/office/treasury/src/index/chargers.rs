@@ -41,9 +41,14 @@ impl<'a> ChargerIndex<'a> {
             let (stored_time, stored_length) = stored.get(&charger).copied().unwrap_or_default();
             let statement_time = member.and_then(|member| member.statement_time).max(stored_time);
             let update_time = log.last_entry_time.max(statement_time);
+            if directory.is_abandoned(charger) {
+                // Its name passes to the successor log, which numbers its own sessions.
+                let sql = "UPDATE disputes SET charger = ?2
+                           WHERE charger = (SELECT name FROM chargers WHERE charger = ?1 AND name != ?2)";
+                self.treasury.execute(sql, (charger, &info.name))?;
+            }
             let proof = node
-                .get_evidence()
-                .get(&charger)
+                .find_conviction(charger)
                 .map(|evidence| Offence::from_evidence(evidence).format_explanation("It", directory));
             let report =
                 node.get_replica().get_checked_state(charger).and_then(|state| Some(state.get_last_report()?.report));

@@ -1,5 +1,7 @@
 //! Sales that a retirement has overtaken, and the treasurer's decisions. A retired charger's key may be stolen, so none is
-//! booked by itself.
+//! booked by itself, unless its charger continues in a successor log.
+
+use std::collections::HashMap;
 
 use cowbridge_office::{AcceptedSale, DebtChange, LateEntries, LateSale, PendingClose, PendingSession};
 use cowbridge_protocol::{ChargerId, DriverId};
@@ -11,6 +13,8 @@ use crate::{Result, Treasury};
 pub enum LateSaleError {
     #[error("charger={0:?} has no late sale that waits for a decision; see `office late-sales`")]
     NoneOpen(String),
+    #[error("no authorized late sale waits for a decision; see `office late-sales`")]
+    NoneAuthorized,
     #[error(
         "charger={charger:?} has no late sale with sequence={sequence} that can be decided; see `office late-sales`"
     )]
@@ -90,7 +94,8 @@ impl<'a> LateSaleIndex<'a> {
     }
 
     /// Adds new sales and closes, and the closes and authorizations of known ones.
-    pub fn store_late_entries(self, LateEntries { sales, closes, debt_changes }: LateEntries) -> Result<()> {
+    pub fn store_late_entries(self, entries: LateEntries) -> Result<()> {
+        let LateEntries { sales, closes, debt_changes, ended_logs } = entries;
         let entries = debt_changes.chunk_by(|left, right| (left.0, left.1.sequence) == (right.0, right.1.sequence));
         for (position, &(charger, change)) in entries.flat_map(|changes| (0_u32..).zip(changes)) {
             self.treasury.execute(
@@ -128,6 +133,14 @@ impl<'a> LateSaleIndex<'a> {
                  WHERE (charger, sequence, driver) = (?, ?, ?) AND returned_wh IS NULL",
                 (returned_wh, duration_minutes, charger, payment_sequence, driver),
             )?;
+        }
+        for charger in ended_logs {
+            for sql in [
+                "UPDATE late_sales SET state = 'accepted' WHERE charger = ? AND state = 'open' AND is_authorized",
+                "UPDATE late_closes SET state = 'accepted' WHERE charger = ? AND state = 'open'",
+            ] {
+                self.treasury.execute(sql, [charger])?;
+            }
         }
         Ok(())
     }
@@ -212,6 +225,20 @@ impl<'a> LateSaleIndex<'a> {
             rows.extend(decide_selected()?);
         }
         Ok(rows)
+    }
+
+    /// Accepts the open closes and authorized sales of every retired charger, and returns them.
+    pub fn accept_authorized_sales(self) -> Result<Vec<LateSaleRow>> {
+        let sql = "SELECT name, charger FROM chargers WHERE standing = 'retired'";
+        let chargers = HashMap::<String, ChargerId>::from_iter(self.treasury.query_rows(sql, [])?);
+        let mut rows = Vec::new();
+        for row in self.list_late_sales()? {
+            let is_selected = row.state == LateSaleState::Open && (row.is_authorized || row.is_close);
+            if let Some(&charger) = chargers.get(&row.charger).filter(|_| is_selected) {
+                rows.extend(self.store_decisions(charger, vec![row], true, true)?);
+            }
+        }
+        if rows.is_empty() { Err(LateSaleError::NoneAuthorized.into()) } else { Ok(rows) }
     }
 
     fn store_decisions(

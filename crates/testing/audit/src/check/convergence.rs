@@ -4,14 +4,16 @@
 //! An honest log stops growing with the sales, so it must end equal everywhere. A tampered charger can release an entry
 //! at the last contact, so only those of its entries that were final somewhere by the middle of the drain are due.
 //!
+//! An abandoned log has lost the validators that would spread its last decisions, so its final prefixes may differ.
+//!
 //! A charger whose windows add up to less than twice the ledger may lack entries. It must have the certified heads.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cowbridge_ids::ChargerId;
 
 use super::Findings;
-use crate::record::{Difference, Finality, LogEnd, Replica};
+use crate::record::{Difference, Finality, LedgerRow, LogEnd, Replica};
 use crate::run::Run;
 
 /// The counters of `metrics.json` that add up to the ledger's size.
@@ -61,10 +63,18 @@ fn check_replicas(run: &Run, may_lack_entries: &[bool], findings: &mut Findings)
     let replicas = || run.record.replicas.iter().filter(|replica| run.is_survivor[replica.charger]);
     let Some(reference) = replicas().min_by_key(|replica| replica.charger) else { return };
     let mut differing_lengths = vec![BTreeMap::new(); run.logs.len()];
-    for end in iterate_differing_ends(run) {
-        differing_lengths[end.observer].insert(end.charger, end.final_length);
+    for end in iterate_differing_ends(run).filter(|end| !run.has_no_log(end.charger)) {
+        differing_lengths[end.observer].insert(end.charger, end.final_length.max(run.find_current_start(end.charger)));
     }
-    let entry_count = run.count_final_entries();
+    let count_current_entries = |(charger, rows): (ChargerId, &Vec<&LedgerRow>)| {
+        let start = rows.partition_point(|row| row.sequence < run.find_current_start(charger));
+        rows[start..].chunk_by(|a, b| a.sequence == b.sequence).count() as u64
+    };
+    let entry_count: u64 = ChargerId::enumerate(&run.logs).map(count_current_entries).sum();
+    let differences =
+        run.record.differences.iter().filter(|row| row.final_length < run.find_current_start(row.charger));
+    let unequal_count = BTreeSet::from_iter(differences.map(|row| row.charger)).len();
+    findings.notes.extend((unequal_count > 0).then(|| format!("abandoned logs with unequal ends: {unequal_count}")));
     let mut replicas_by_lengths = HashMap::new();
     for replica in replicas() {
         check_certified_heads(run, replica, reference, findings);
@@ -118,7 +128,9 @@ fn check_certified_heads(run: &Run, replica: &Replica, reference: &Replica, find
 fn check_sampled_entries(run: &Run, may_lack_entries: &[bool], findings: &mut Findings) {
     for session in &run.sampled_sessions {
         let (charger, sequence) = (session.plug_in.charger, session.receipt.sequence);
-        if run.find_final_hash(charger, sequence) == Some(session.receipt.entry_hash) {
+        if run.find_final_hash(charger, sequence) == Some(session.receipt.entry_hash)
+            && !run.is_booked(charger, sequence)
+        {
             for (index, &observer) in run.survivors.iter().enumerate() {
                 let (times, file_name) = match may_lack_entries[observer] {
                     true => (&session.certified_times, "certified.csv"),

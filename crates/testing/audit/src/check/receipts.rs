@@ -10,7 +10,7 @@ pub fn check_durability(run: &Run, findings: &mut Findings) {
         held_lengths[end.charger] = end.held_length.max(held_lengths[end.charger]);
     }
     // No copy of a destroyed charger's last entries may have reached another charger, and a tampered log may stall.
-    let (mut destroyed_count, mut tampered_count) = (0, 0);
+    let (mut destroyed_count, mut tampered_count, mut undecided_count) = (0, 0, 0);
     for (plug_in, is_relayed) in run.record.plug_ins.iter().zip(run.mark_relayed_plug_ins()) {
         let Some(receipt) = plug_in.get_receipt() else { continue };
         let held_length = held_lengths[plug_in.charger];
@@ -26,6 +26,11 @@ pub fn check_durability(run: &Run, findings: &mut Findings) {
             tampered_count += u64::from(!is_recorded);
         } else if entry.is_empty() && !has_surviving_copy {
             destroyed_count += 1;
+        } else if entry.is_empty() && !run.is_survivor[plug_in.charger] && run.has_no_log(plug_in.charger) {
+            undecided_count += 1;
+            findings.require(receipt.sequence < held_length, || {
+                format!("no surviving charger holds the entry of receipt {}", run.describe_plug_in(plug_in))
+            });
         } else {
             findings.require(is_recorded, || {
                 let reason = match entry.first() {
@@ -37,6 +42,9 @@ pub fn check_durability(run: &Run, findings: &mut Findings) {
                 format!("receipt {contact} sequence={} paid_wh={} {reason}", receipt.sequence, receipt.paid_wh)
             });
         }
+    }
+    if undecided_count > 0 {
+        findings.notes.push(format!("receipts in abandoned logs that are left to the treasurer: {undecided_count}"));
     }
     for (count, state) in [(destroyed_count, "destroyed"), (tampered_count, "tampered")] {
         if count > 0 {

@@ -38,6 +38,7 @@ impl RunRecord {
         write_rows(directory, scenario, &self.convictions)?;
         write_optional_rows(directory, scenario, &self.differences)?;
         write_optional_rows(directory, scenario, &self.log_ends)?;
+        write_optional_rows(directory, scenario, &self.abandoned_logs)?;
         write_optional_file(&directory.join(TAMPERED_FINALITY_FILE), scenario, &self.tampered_finality)?;
         write_optional_file(&directory.join(LATE_LEDGER_FILE), scenario, &self.late_ledger)?;
         write_optional_rows(directory, scenario, &self.late_lengths)?;
@@ -66,6 +67,7 @@ impl RunRecord {
             plug_ins: plug_ins?,
             grants: load_rows(directory, resolver)?,
             ledger: ledger?,
+            abandoned_logs: load_optional_rows(directory, resolver)?.unwrap_or_default(),
             late_ledger: load_optional_file(&directory.join(LATE_LEDGER_FILE), resolver)?.unwrap_or_default(),
             office_ledger: load_optional_file(&directory.join(OFFICE_LEDGER_FILE), resolver)?,
             late_lengths: load_optional_rows(directory, resolver)?.unwrap_or_default(),

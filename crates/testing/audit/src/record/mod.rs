@@ -26,8 +26,9 @@ pub struct RunRecord {
     /// One per contact of the scenario, in the same order.
     pub plug_ins: Vec<PlugIn>,
     pub grants: Vec<Grant>,
-    /// The first charger's final ledger, in each log's order.
+    /// The first charger's final ledger, in each log's order, with the booked entries of `abandoned_logs`.
     pub ledger: Vec<LedgerRow>,
+    pub abandoned_logs: Vec<AbandonedLog>,
     /// Continues tampered logs beyond `ledger`, as far as any surviving honest charger has applied them.
     pub late_ledger: Vec<LedgerRow>,
     /// The office's final ledger, if it is not the first charger's.
@@ -217,11 +218,19 @@ pub enum UpdateKind {
     ReleaseAnnounced,
     /// `observer` holds every piece of that release.
     ReleaseComplete,
+    /// The first entry of the successor log of `observer` is final there.
+    SuccessorFinal,
 }
 
 impl UpdateKind {
-    const ALL: [Self; 5] =
-        [Self::TransferSent, Self::TransferReceived, Self::Revocation, Self::ReleaseAnnounced, Self::ReleaseComplete];
+    const ALL: [Self; 6] = [
+        Self::TransferSent,
+        Self::TransferReceived,
+        Self::Revocation,
+        Self::ReleaseAnnounced,
+        Self::ReleaseComplete,
+        Self::SuccessorFinal,
+    ];
 
     /// Returns the value of the `kind` column.
     fn get_name(self) -> &'static str {
@@ -231,8 +240,19 @@ impl UpdateKind {
             Self::Revocation => "revocation",
             Self::ReleaseAnnounced => "release_announced",
             Self::ReleaseComplete => "release_complete",
+            Self::SuccessorFinal => "successor_final",
         }
     }
+}
+
+/// A charger's entries are numbered through all its logs, and so are these lengths. Its successor log starts at `length`.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub struct AbandonedLog {
+    pub charger: ChargerId,
+    pub final_length: u64,
+    /// The entries after `final_length` are booked, because the successor's final first entry cites the last of them.
+    pub length: u64,
+    pub successor_log: Option<u32>,
 }
 
 /// `observer` first held a proof against `charger` at `time`.

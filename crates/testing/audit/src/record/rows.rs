@@ -8,8 +8,8 @@ use cowbridge_scenario::{Identifiers, Scenario, parse_seconds};
 use cowbridge_tables::{Cell, OrEmpty, Row, TableError, TableWriter};
 
 use super::{
-    Allowance, Balance, Conviction, Difference, Finality, Grant, GrantKind, Hash, LateLength, LedgerRow, LogEnd,
-    Outcome, PlugIn, Progress, Receipt, Replica, Update, UpdateKind,
+    AbandonedLog, Allowance, Balance, Conviction, Difference, Finality, Grant, GrantKind, Hash, LateLength, LedgerRow,
+    LogEnd, Outcome, PlugIn, Progress, Receipt, Replica, Update, UpdateKind,
 };
 
 /// Keeps sums over any file that fits in memory within `i64`.
@@ -250,6 +250,25 @@ impl RecordRow for LateLength {
             observer: resolver.parse_charger(row.get_cell("observer_id"))?,
             charger: resolver.parse_charger(row.get_cell("charger_id"))?,
             final_length: row.get_cell("final_length").parse_integer()?,
+        })
+    }
+}
+
+impl RecordRow for AbandonedLog {
+    const FILE_NAME: &str = "abandoned_logs.csv";
+    const COLUMNS: &[&str] = &["charger_id", "final_length", "length", "successor_log"];
+
+    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+        let charger = scenario.get_charger_id(self.charger);
+        writer.write_row(&[&charger, &self.final_length, &self.length, &OrEmpty(self.successor_log)])
+    }
+
+    fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
+        Ok(Self {
+            charger: resolver.parse_charger(row.get_cell("charger_id"))?,
+            final_length: row.get_cell("final_length").parse_integer()?,
+            length: row.get_cell("length").parse_integer()?,
+            successor_log: row.get_cell("successor_log").parse_optional(Cell::parse_integer)?,
         })
     }
 }

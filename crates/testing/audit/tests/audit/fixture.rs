@@ -105,6 +105,7 @@ fn build_record(plug_ins: Vec<PlugIn>) -> RunRecord {
     };
     let counters = [("attempts.equivocate", 2), ("bytes.up.ranges", 9_600), ("memory.peak_bytes", 7)];
     RunRecord {
+        abandoned_logs: Vec::new(),
         plug_ins,
         voting_rules: cowbridge_slices::VotingRules::TwoExchanges,
         grants: vec![

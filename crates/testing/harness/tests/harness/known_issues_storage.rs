@@ -3,7 +3,6 @@
 
 use cowbridge_harness::{Cooperative, derive_key};
 use cowbridge_protocol::{ChargerId, DriverId, TopUpRequest, WalletUpdate};
-use cowbridge_storage::MemoryDisk;
 
 const SELLER: ChargerId = ChargerId(0);
 const VALIDATORS: [ChargerId; 4] = [ChargerId(0), ChargerId(1), ChargerId(2), ChargerId(3)];
@@ -20,31 +19,6 @@ pub fn deliver_office_records(cooperative: &mut Cooperative, charger: ChargerId)
     let node = cooperative.machines[charger].charger.get_node_mut();
     records.into_iter().for_each(|record| node.receive_record(record, cooperative.time).unwrap());
     node.commit(cooperative.time).unwrap();
-}
-
-/// The office, the payer's phone and the seller's data directory are lost. The guard holds 3.5 kB of cited records.
-#[test]
-#[should_panic(expected = "the charger sells to other drivers")]
-fn charger_sells_after_every_copy_of_a_cited_record_is_lost() {
-    let [control, sale] = [2, 50].map(|grant_count| {
-        let mut cooperative = Cooperative::default();
-        for _ in 0..grant_count {
-            let update = top_up_at(&mut cooperative, DriverId(0), SELLER);
-            cooperative.phones[0].apply_update(&update).unwrap();
-            cooperative.buy_energy(DriverId(0), SELLER, 10).unwrap();
-        }
-        let length = cooperative.machines[SELLER].get_node().get_replica().get_held_length(SELLER);
-        cooperative.restore_office();
-        cooperative.machines[SELLER].replace_data_disk(MemoryDisk::new());
-        for _ in 0..2 {
-            cooperative.gossip_among(&VALIDATORS);
-            cooperative.send_courier_to_office();
-        }
-        assert!(cooperative.machines[SELLER].get_node().get_replica().get_held_length(SELLER) >= length);
-        cooperative.buy_energy(DriverId(1), SELLER, 10).map(drop)
-    });
-    assert_eq!(control, Ok(()), "control");
-    assert_eq!(sale, Ok(()), "the charger sells to other drivers");
 }
 
 #[test]

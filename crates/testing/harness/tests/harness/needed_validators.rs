@@ -419,12 +419,11 @@ fn unheard_validator_is_retired_before_a_running_one_that_can_take_its_part() {
     assert_eq!(Replacements::new(&mut cooperative.office).list_stranded_credit().unwrap(), []);
 }
 
-/// An open bug. Charger 9 transfers credit to charger 8, and is cut off until two plans after the seal of that log.
+/// Charger 9 transfers credit to charger 8, and is cut off until two plans after the seal of that log.
 #[test]
-#[should_panic(expected = "the late credit is replaced")]
-fn credit_that_reaches_a_sealed_log_is_replaced_after_its_ratifiers_are_retired() {
+fn credit_that_reaches_a_sealed_log_is_replaced_or_in_doubt_after_its_ratifiers_are_retired() {
     static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[9, 1]));
-    let [control, is_replaced] = [&[0, 1, 2, 3, 4, 5, 6, 7][..], &[0, 1, 2, 3, 6, 7]].map(|remaining| {
+    let credits_wh = [&[0, 1, 2, 3, 4, 5, 6, 7][..], &[0, 1, 2, 3, 6, 7]].map(|remaining| {
         let mut cooperative = create_cooperative(&FOUNDING, QuorumSet::new_flat(3, ChargerId::range(0..4)));
         let data = MemoryDisk::new();
         open_office(&mut cooperative, &data);
@@ -454,10 +453,15 @@ fn credit_that_reaches_a_sealed_log_is_replaced_after_its_ratifiers_are_retired(
         cooperative.phones[driver] = phone;
         restart_office(&mut cooperative, &data);
         run_days(&mut cooperative, 4, &[remaining, &[9]].concat());
-        Replacements::new(&mut cooperative.office).list_stranded_credit().unwrap().is_empty()
+        let logs =
+            cowbridge_office::LogAbandoner::new(&mut cooperative.office).list_blocked_logs(cooperative.time).unwrap();
+        if logs.contains(&destination) {
+            crate::successor_logs::abandon_logs(&mut cooperative, [destination]);
+        }
+        let credits = Replacements::new(&mut cooperative.office).list_stranded_credit().unwrap();
+        Vec::from_iter(credits.iter().map(|credit| (credit.waiting_wh, credit.in_doubt_wh)))
     });
-    assert!(control, "control");
-    assert!(is_replaced, "the late credit is replaced");
+    assert_eq!(credits_wh, [vec![], vec![(0, 1_000)]]);
 }
 
 #[test]

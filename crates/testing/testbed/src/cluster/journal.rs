@@ -67,6 +67,7 @@ pub(super) struct FinalState {
     pub replicas: Vec<ReplicaReport>,
     pub ledger: Vec<audit::LedgerRow>,
     pub office_ledger: Option<Vec<audit::LedgerRow>>,
+    pub abandoned_logs: Vec<audit::AbandonedLog>,
     pub ledger_ends: Vec<LogEnd>,
     /// By driver number.
     pub driver_indexes: std::collections::BTreeMap<DriverId, u32>,

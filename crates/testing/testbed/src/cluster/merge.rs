@@ -162,6 +162,7 @@ impl Merge<'_> {
                     self.driver_indexes.extend(state.driver_indexes);
                     self.replicas.extend(state.replicas);
                     record.ledger.extend(state.ledger);
+                    record.abandoned_logs.extend(state.abandoned_logs);
                     record.office_ledger = state.office_ledger.or(record.office_ledger.take());
                     record.balances.get_or_insert_default().extend(state.balances);
                 }

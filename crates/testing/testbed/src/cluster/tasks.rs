@@ -30,6 +30,7 @@ use super::share::{Outline, Share};
 use super::steps::Step;
 use super::wire::{Connector, ContactHeader, FramedRadio, TcpRadio};
 use super::{HostInput, HostOptions, Setup};
+use crate::successor_logs::read_abandoned_logs;
 use crate::tamper::Accomplice;
 use crate::{
     EventKind, Histories, Observer, OfficeClerk, Preamble, Radio, ReplicaReport, Sample, Schedule, World,
@@ -366,9 +367,8 @@ impl<'a> Parties<'a> {
     }
 
     fn note_sample(&self, contact_index: usize, row: &audit::PlugIn) {
-        if let Some(receipt) = row.get_receipt() {
-            self.samples
-                .note_receipt(contact_index, Sample { charger: row.charger, sequence: receipt.sequence as u32 });
+        if let Some(sample) = Sample::from_plug_in(row) {
+            self.samples.note_receipt(contact_index, sample);
         }
     }
 
@@ -423,6 +423,8 @@ impl<'a> Parties<'a> {
                 let replica = firmware.get_node().get_replica();
                 (state.ledger_ends, state.driver_indexes) = (list_log_ends(replica), clerk.driver_indexes.clone());
                 state.ledger = read_ledger(replica, &clerk.driver_indexes, &mut self.metrics.lock())?;
+                state.abandoned_logs =
+                    read_abandoned_logs(firmware.get_node(), &clerk.driver_indexes, &mut state.ledger);
                 state.office_ledger = clerk.read_differing_ledger(replica)?;
                 clerk.list_balances().map(|balances| state.balances = balances)
             })?;

@@ -33,7 +33,9 @@ pub struct Invariants {
     tampered: BTreeSet<ChargerId>,
     /// False if the tampered chargers may be a splitting set: nothing is then promised across chargers.
     is_intertwined: bool,
-    logs: Vec<FinalLog>,
+    /// Of the roster. Successor logs are checked too.
+    log_count: u32,
+    logs: BTreeMap<ChargerId, FinalLog>,
     escrows: Escrows,
     /// Per observer and log: the longest prefix that the observer has reported final, across restarts.
     reported: BTreeMap<(ChargerId, ChargerId), (u32, Hash)>,
@@ -46,9 +48,8 @@ impl Invariants {
         Self {
             tampered,
             is_intertwined,
-            logs: ChargerId::range(0..log_count)
-                .map(|log| FinalLog { hashes: Vec::new(), state: LogState::new(log) })
-                .collect(),
+            log_count,
+            logs: BTreeMap::new(),
             escrows: Escrows::default(),
             reported: BTreeMap::new(),
             certified_lengths: BTreeMap::new(),
@@ -56,7 +57,8 @@ impl Invariants {
     }
 
     pub fn check_node(&mut self, observer: ChargerId, node: &Node) -> anyhow::Result<()> {
-        let framed = node.get_evidence().keys().find(|charger| !self.tampered.contains(charger));
+        let directory = node.get_replica().get_directory();
+        let framed = node.get_evidence().keys().find(|&&log| !self.tampered.contains(&directory.get_voter(log)));
         anyhow::ensure!(framed.is_none(), "honest charger={framed:?} is convicted");
         anyhow::ensure!(node.get_own_state().err() != Some(Unavailable::Halted), "it has halted");
         let statement_sizes = node.get_statements().list_statements().map(|statement| statement.as_bytes().len());
@@ -66,7 +68,8 @@ impl Invariants {
             item_bytes <= Some(MAX_RELAYED_ITEM_BYTES),
             "it relays item_bytes={item_bytes:?} of one charger"
         );
-        for log in ChargerId::range(0..self.logs.len() as u32) {
+        let successors = directory.list_chargers().map(|(log, _)| log).filter(|&log| directory.is_successor_log(log));
+        for log in ChargerId::range(0..self.log_count).chain(successors) {
             self.check_irreversibility(observer, node, log)?;
             if self.is_intertwined {
                 self.check_agreement(node, log)?;
@@ -105,14 +108,17 @@ impl Invariants {
         let old_length = self.certified_lengths.insert((observer, log), length).unwrap_or(0);
         anyhow::ensure!(length >= old_length, "the certified length of log={log} fell from {old_length} to {length}");
         let claim = replica.get_certified_claim(log).filter(|_| self.is_intertwined && length > 0);
-        let agrees =
-            claim.is_none_or(|claim| self.logs[log].hashes.get(length as usize - 1).is_none_or(|it| *it == claim.hash));
+        let agrees = claim.is_none_or(|claim| {
+            self.logs.get(&log).and_then(|it| it.hashes.get(length as usize - 1)).is_none_or(|it| *it == claim.hash)
+        });
         anyhow::ensure!(agrees, "the certified {claim:?} of log={log} conflicts with what is final elsewhere");
         Ok(())
     }
 
     fn check_agreement(&mut self, node: &Node, log: ChargerId) -> anyhow::Result<()> {
-        let (replica, FinalLog { hashes, state }) = (node.get_replica(), &mut self.logs[log]);
+        let create_log = || FinalLog { hashes: Vec::new(), state: LogState::new(log) };
+        let (replica, FinalLog { hashes, state }) =
+            (node.get_replica(), self.logs.entry(log).or_insert_with(create_log));
         let length = replica.get_final_length(log).min(hashes.len() as u32);
         let is_consistent = length == 0 || replica.get_hash(log, length) == Some(hashes[length as usize - 1]);
         anyhow::ensure!(is_consistent, "another entry of log={log} below length={length} is final elsewhere");

@@ -63,6 +63,12 @@ pub enum Action {
     },
     ForceClosure,
     Retire(ChargerId),
+    /// Abandons the current logs of `chargers`, while the founding validators 0 and 1 are reported destroyed if
+    /// `reports_loss`. They are only cut off, and return.
+    Abandon {
+        chargers: Vec<ChargerId>,
+        reports_loss: bool,
+    },
     /// The new charger signs an entry, which a phone takes to `neighbor`.
     Enroll {
         valley: usize,
@@ -146,11 +152,27 @@ const ROLLOUT_EVENTS: [(DrawEvent, u32); 4] = [
     (Generator::draw_restore, 12),
 ];
 
+const ABANDONMENT_EVENTS: [(DrawEvent, u32); 3] =
+    [(Generator::draw_abandonment, 6), (Generator::draw_lost_quorum, 6), (Generator::draw_second_office, 3)];
+
+/// Selects the events that a script has beyond [`EVENTS`].
+#[derive(Clone, Copy, PartialEq)]
+pub enum Theme {
+    Operation,
+    Rollout,
+    Abandonment,
+}
+
 /// Each seed omits some kinds of event and weights the others anew, so that no kind always masks another.
-pub fn draw_script(seed: u64, is_rollout: bool) -> Script {
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+pub fn draw_script(seed: u64, theme: Theme) -> Script {
+    let (mut rng, is_rollout) = (ChaCha8Rng::seed_from_u64(seed), theme == Theme::Rollout);
     let events = EVENTS.map(|(draw, weight)| (draw, rng.random_range(1..=weight) * u32::from(rng.random_bool(0.65))));
-    let events = [&events[..], if is_rollout { &ROLLOUT_EVENTS } else { &[] }].concat();
+    let further_events = match theme {
+        Theme::Operation => &[][..],
+        Theme::Rollout => &ROLLOUT_EVENTS,
+        Theme::Abandonment => &ABANDONMENT_EVENTS,
+    };
+    let events = [&events[..], further_events].concat();
     let data_loss_probability = *[0.0, 0.5, 1.0].choose(&mut rng).unwrap();
     let mut generator = Generator {
         rng,
@@ -335,6 +357,50 @@ impl Generator {
     fn draw_retirement(&mut self) {
         let charger = self.draw_origin();
         self.actions.push(Action::Retire(charger));
+    }
+
+    fn push_abandonment(&mut self, reports_loss: bool) -> Action {
+        let chargers = if self.rng.random() { VALLEYS[BUSY_VALLEY].into() } else { vec![self.draw_origin()] };
+        self.actions.push(Action::Abandon { chargers, reports_loss });
+        self.actions.last().unwrap().clone()
+    }
+
+    /// The chargers may go on selling before they hear of it, and lose their data just after their move.
+    fn draw_abandonment(&mut self) {
+        self.draw_sale();
+        self.push_abandonment(false);
+        self.draw_broadcast(Party::Office);
+        self.draw_sale();
+        self.push_partition(ChargerId::range(0..CHARGER_COUNT), true);
+    }
+
+    /// The founding validators decide one twin's branch among themselves. The others reissue the credit by the other's.
+    fn draw_lost_quorum(&mut self) {
+        self.validators = VALLEYS[2].into();
+        self.actions.push(Action::PublishPlan { valley: BUSY_VALLEY, validators: self.validators.clone() });
+        self.draw_transfers();
+        self.actions.push(Action::CopyTwin);
+        self.push_abandonment(true);
+        let route = Vec::from_iter(ChargerId::range(2..CHARGER_COUNT).map(Party::Charger).chain([Party::Office]));
+        self.actions.push(Action::Gossip { route, tour_count: self.rng.random_range(2..=7) });
+        self.draw_sale();
+        if self.rng.random() {
+            self.actions.extend([Action::SwapTwins, Action::Sell { charger: TAMPERED, requested_wh: 60_000 }]);
+            self.push_partition([0, 1, TAMPERED.0].map(ChargerId), false);
+        }
+    }
+
+    /// The first copy's decision reaches a few chargers, and the second copy takes it again, under another plan.
+    fn draw_second_office(&mut self) {
+        self.actions.push(Action::BackUpOffice);
+        let (abandonment, witness) = (self.push_abandonment(false), self.draw_charger());
+        self.actions.push(Action::Gossip { route: vec![Party::Office, Party::Charger(witness)], tour_count: 2 });
+        self.draw_restore();
+        self.draw_plan();
+        for _ in 0..2 {
+            self.actions.extend([Action::ResumeOffice, abandonment.clone()]);
+            self.push_partition(ChargerId::range(0..CHARGER_COUNT).filter(|&charger| charger != witness), true);
+        }
     }
 
     /// Either the honest founding validators or the tampered one come last, and mostly after the first plan.

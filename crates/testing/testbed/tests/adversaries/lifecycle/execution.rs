@@ -10,8 +10,8 @@ use cowbridge_fba::{PlanId, QuorumPolicy, QuorumRule, QuorumSet};
 use cowbridge_harness::{Branch, Cooperative, DRIVER_COUNT, Founding, Machine, UniformDraft};
 use cowbridge_node::{Disks, Identity, Node, provision_identity};
 use cowbridge_office::{
-    Balances, ChargerLifecycle, DutyKind, DutyOutcome, LogStarter, MemoryLease, Office, PlanPublisher, RecordRecovery,
-    ValidatorSets, list_duties,
+    AbandonedLogs, Balances, ChargerLifecycle, CreditPositions, DutyKind, DutyOutcome, LogAbandoner, LogStarter,
+    MemoryLease, Office, PlanPublisher, RecordRecovery, Replacements, ValidatorSets, list_duties,
 };
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, ChargerInfo, DriverId, Operation, SegmentWriter, TransferOrder};
 use cowbridge_scenario::DAY_S;
@@ -44,6 +44,8 @@ struct Execution {
     idle_twin: Machine,
     is_rollout: bool,
     follows_valleys: bool,
+    /// Two copies of the office can both replace the same credit.
+    has_restored_office: bool,
     unissued_chargers: BTreeSet<ChargerId>,
     data_backups: BTreeMap<ChargerId, MemoryDisk>,
     office_data: MemoryDisk,
@@ -95,6 +97,7 @@ impl Execution {
             idle_twin: provision(TAMPERED),
             is_rollout,
             follows_valleys,
+            has_restored_office: false,
             unissued_chargers: ChargerId::range(0..CHARGER_COUNT).filter(|_| is_rollout).collect(),
             policy,
             data_backups: BTreeMap::new(),
@@ -121,6 +124,7 @@ impl Execution {
             }
             Action::CarryEntries { origin, destination } => {
                 let replica = self.get_node_mut(origin).get_replica();
+                let origin = replica.get_own_log().unwrap();
                 let segments = Vec::from_iter(
                     replica.read_segments(origin, 0, replica.get_held_length(origin)).map(Cow::into_owned),
                 );
@@ -129,7 +133,8 @@ impl Execution {
             Action::Sell { charger, requested_wh } => self.sell_energy(charger, requested_wh)?,
             Action::Transfer { source, destination } => self.append_transfer(source, destination)?,
             Action::FillBlock(charger) => {
-                let length = self.get_node_mut(charger).get_replica().get_held_length(charger);
+                let log = self.cooperative.machines[charger].charger.get_id();
+                let length = self.get_node_mut(charger).get_replica().get_held_length(log);
                 self.append_filler(charger, BLOCK_LENGTH - length % BLOCK_LENGTH)?;
             }
             Action::CutPower(charger) => self.cooperative.machines[charger].restart(time as u64),
@@ -146,7 +151,11 @@ impl Execution {
                 self.append_filler(TAMPERED, 1)?;
             }
             Action::ForgeClosedQuorum(charger) => self.forge_closed_quorum(charger)?,
-            Action::PublishPlan { .. } | Action::ForceClosure | Action::Retire(_) | Action::Enroll { .. }
+            Action::PublishPlan { .. }
+            | Action::ForceClosure
+            | Action::Retire(_)
+            | Action::Enroll { .. }
+            | Action::Abandon { .. }
                 if self.cooperative.office.find_hold(false).is_some() => {}
             Action::PublishPlan { valley, ref validators } => self.publish_plan(valley, validators)?,
             Action::ForceClosure => {
@@ -154,21 +163,25 @@ impl Execution {
                 self.metrics.add("forced_closures", valleys.len() as u64);
             }
             Action::Retire(charger) => {
-                ChargerLifecycle::new(&mut self.cooperative.office).retire_charger(charger, time)?;
+                let log = self.cooperative.office.get_node().get_replica().get_directory().find_current_log(charger);
+                ChargerLifecycle::new(&mut self.cooperative.office).retire_charger(log, time)?;
                 self.retired_chargers.insert(charger);
             }
+            Action::Abandon { ref chargers, reports_loss } => self.abandon_logs(chargers, reports_loss)?,
             Action::Enroll { valley, neighbor } => self.enroll_charger(valley, neighbor)?,
             Action::IssueKey(charger) => self.issue_key(charger)?,
             Action::ResumeOffice => RecordRecovery::new(&mut self.cooperative.office).accept_records(time)?,
             Action::BackUpOffice => self.office_backup = self.office_data.copy_contents(),
             Action::RestoreOffice => {
                 self.office_data = self.office_backup.copy_contents();
+                self.has_restored_office = true;
                 self.open_office(false)?;
                 let lease = MemoryLease::new(self.take_serial_number());
                 self.cooperative.office.lease_epoch_from(lease);
             }
         }
-        self.get_node_mut(TAMPERED).collude_with([TAMPERED].into());
+        let logs = self.get_node_mut(TAMPERED).get_replica().get_directory().list_charger_logs(TAMPERED).collect();
+        self.get_node_mut(TAMPERED).collude_with(logs);
         Ok(())
     }
 
@@ -240,9 +253,11 @@ impl Execution {
         let (time, driver, limit_wh) = (self.cooperative.time, DriverId(destination.0 % DRIVER_COUNT), TRANSFER_WH);
         let node = self.get_node_mut(source);
         let Ok(state) = node.get_own_state() else { return Ok(()) };
+        let (source, destination) = (state.get_log(), node.get_replica().get_directory().find_current_log(destination));
         let index = state.find_account(driver);
         let old_account = index.and_then(|index| state.get_resident_account(index));
-        if old_account.as_ref().is_some_and(|account| account.escrow_wh < limit_wh) {
+        // A successor log has no opening balances.
+        if old_account.as_ref().map_or(source.0 >= CHARGER_COUNT, |account| account.escrow_wh < limit_wh) {
             return Ok(());
         }
         let (account, nonce) =
@@ -358,6 +373,23 @@ impl Execution {
         Ok(())
     }
 
+    /// It is skipped where the office would plan validators by itself: those could be too few for the tampered one.
+    fn abandon_logs(&mut self, chargers: &[ChargerId], reports_loss: bool) -> anyhow::Result<()> {
+        let (office, time) = (&mut self.cooperative.office, self.cooperative.time);
+        let directory = office.get_node().get_replica().get_directory();
+        let logs = chargers.iter().map(|&charger| directory.find_current_log(charger));
+        let logs = BTreeSet::from_iter(logs.filter(|&log| !directory.is_abandoned(log)));
+        Replacements::new(office).set_destroyed_chargers(ChargerId::range(0..2).filter(|_| reports_loss).collect());
+        let draft = LogAbandoner::new(office).draft_abandonment(&logs, time);
+        Replacements::new(office).set_destroyed_chargers(Vec::new());
+        if let Some(draft) = draft.ok().filter(|draft| draft.plans.is_empty()) {
+            let waiting_logs = LogAbandoner::new(office).sign_abandonment(draft, false, time)?;
+            self.metrics.add("abandonments", (logs.len() - waiting_logs.len()) as u64);
+            self.metrics.add("reserved_successors", waiting_logs.len() as u64);
+        }
+        Ok(())
+    }
+
     fn enroll_charger(&mut self, valley: usize, neighbor: ChargerId) -> anyhow::Result<()> {
         let serial_number = ChargerId(self.take_serial_number());
         let info = ChargerInfo { valley: format_valley(valley), ..Founding::describe_charger(serial_number) };
@@ -405,6 +437,20 @@ impl Execution {
         let key_changes = office.get_node().get_replica().get_directory().get_key_changes();
         self.metrics.add("key_changes", key_changes.list_changes().count() as u64);
         self.metrics.add("convictions", office.get_node().get_evidence().len() as u64);
+        let moved_machines = self.cooperative.machines.iter().filter(|it| it.get_node().count_abandoned_entries() > 0);
+        self.metrics.add("moved_chargers", moved_machines.count() as u64);
+        for credit in Replacements::new(office).list_stranded_credit()? {
+            let ending = AbandonedLogs::new(office).find_ending(credit.charger);
+            let is_silent = office.get_node().get_replica().get_directory().get_voter(credit.charger) == TAMPERED;
+            ensure!(ending.is_none() || credit.waiting_wh == 0 || is_silent, "credit waits: {credit:?}, {ending:?}");
+        }
+        for ((driver, log), surplus_wh) in CreditPositions::new(office).list_surplus_credit() {
+            let is_honest = office.get_node().get_replica().get_directory().get_voter(log) != TAMPERED;
+            ensure!(
+                !is_honest || self.has_restored_office,
+                "driver={driver} has got surplus_wh={surplus_wh} from the honest log={log}"
+            );
+        }
         for balance in Balances::new(office).list_balances()? {
             ensure!(
                 balance.is_balanced() && balance.spent_wh <= balance.granted_wh,
@@ -415,19 +461,22 @@ impl Execution {
     }
 
     /// Every log has one final prefix at all honest parties, and that is all of an honest log unless it is retired.
-    /// A retired charger follows the other logs only up to the key change that excludes it.
+    /// A retired charger follows the other logs only up to the key change that excludes it. The seal of an abandoned log
+    /// can exclude a final branch of the tampered charger.
     fn check_convergence(&self) -> anyhow::Result<()> {
         let office = self.cooperative.office.get_node();
         for (_, machine) in ChargerId::enumerate(&self.cooperative.machines).filter(|&(index, _)| index != TAMPERED) {
             let (id, node) = (machine.charger.get_id(), machine.get_node());
-            let is_excluded = self.retired_chargers.contains(&id)
-                && office.get_replica().get_directory().get_key_changes().is_excluded(id);
+            let (directory, voter) = (office.get_replica().get_directory(), node.get_replica().get_voter().unwrap());
+            let is_excluded = self.retired_chargers.contains(&voter) && directory.get_key_changes().is_excluded(voter);
             for log in ChargerId::range(0..node.get_replica().count_logs().max(office.get_replica().count_logs())) {
                 let [claim, expected_claim] = [node, office].map(|node| node.get_replica().get_final_claim(log));
                 let is_prefix =
                     claim.is_none_or(|claim| office.get_replica().get_hash(log, claim.length) == Some(claim.hash));
                 ensure!(
-                    claim == expected_claim || is_excluded && is_prefix,
+                    claim == expected_claim
+                        || is_excluded && is_prefix
+                        || directory.is_abandoned(log) && directory.get_voter(log) == TAMPERED,
                     "log={log} differs: charger={id} has {:?}, and the office has {:?}",
                     node.get_log_status(log),
                     office.get_log_status(log)
@@ -435,7 +484,7 @@ impl Execution {
             }
             let own_length = node.get_own_state().map(|state| state.get_length());
             ensure!(
-                self.retired_chargers.contains(&id) && office.get_replica().get_directory().is_retired(id)
+                self.retired_chargers.contains(&voter) && directory.is_retired(directory.find_current_log(id))
                     || own_length == Ok(node.get_replica().get_final_length(id)),
                 "log={id} stalls with own_length={own_length:?}: {:?}",
                 node.get_log_status(id)

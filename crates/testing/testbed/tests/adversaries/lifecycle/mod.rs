@@ -1,17 +1,17 @@
-//! A swarm of rare events in combination: plans, closures, retirements, transfers, replacement grants, lost data
+//! A swarm of rare events in combination: plans, closures, retirements, abandonments, transfers, replacement grants, lost data
 //! directories, office restores, enrolments, installations, partitions and lying validators. It runs on the in-memory cooperative, where
 //! updates move only as a script says. `COWBRIDGE_SWARM_SEEDS` selects the seeds.
 
 mod actions;
 mod execution;
-mod known_issues;
+mod stalls;
 
 use std::panic::catch_unwind;
 
 use cowbridge_audit::Metrics;
 use rayon::prelude::*;
 
-use self::actions::{Script, draw_script};
+use self::actions::{Script, Theme, draw_script};
 use self::execution::run_script;
 use crate::swarm::read_seeds;
 
@@ -23,8 +23,8 @@ fn run_without_panic(script: &Script) -> anyhow::Result<Metrics> {
 }
 
 /// Removes each action without which the script of `seed` still fails, and describes the rest.
-fn shrink_failure(seed: u64, is_rollout: bool) -> String {
-    let mut script = draw_script(seed, is_rollout);
+fn shrink_failure(seed: u64, theme: Theme) -> String {
+    let mut script = draw_script(seed, theme);
     for index in (0..script.actions.len()).rev() {
         let action = script.actions.remove(index);
         if run_without_panic(&script).is_ok() {
@@ -37,9 +37,9 @@ fn shrink_failure(seed: u64, is_rollout: bool) -> String {
 }
 
 /// Returns the counts of what took effect.
-fn check_seeds(seeds: &[u64], is_rollout: bool) -> Metrics {
+fn check_seeds(seeds: &[u64], theme: Theme) -> Metrics {
     let results: Vec<_> =
-        seeds.par_iter().with_max_len(1).map(|&seed| run_without_panic(&draw_script(seed, is_rollout))).collect();
+        seeds.par_iter().with_max_len(1).map(|&seed| run_without_panic(&draw_script(seed, theme))).collect();
     let (mut totals, mut failed_seeds) = (Metrics::default(), Vec::new());
     for (&seed, result) in seeds.iter().zip(results) {
         match result {
@@ -51,15 +51,15 @@ fn check_seeds(seeds: &[u64], is_rollout: bool) -> Metrics {
         }
     }
     println!("{} seeds, {} failed; {:?}", seeds.len(), failed_seeds.len(), totals.counters);
-    failed_seeds.par_iter().take(MAX_SHRUNK_COUNT).for_each(|&seed| println!("{}", shrink_failure(seed, is_rollout)));
+    failed_seeds.par_iter().take(MAX_SHRUNK_COUNT).for_each(|&seed| println!("{}", shrink_failure(seed, theme)));
     assert!(failed_seeds.is_empty(), "failed_seeds={failed_seeds:?}");
     totals
 }
 
 /// Requires that each of `counter_names` has taken effect in the runs.
-fn check_swarm(default_seeds: std::ops::Range<u64>, is_rollout: bool, counter_names: &[&str]) {
+fn check_swarm(default_seeds: std::ops::Range<u64>, theme: Theme, counter_names: &[&str]) {
     let seeds = Vec::from_iter(read_seeds(default_seeds));
-    let totals = check_seeds(&seeds, is_rollout);
+    let totals = check_seeds(&seeds, theme);
     for &name in counter_names {
         let count = totals.counters.get(name).copied().unwrap_or(0);
         assert!(count >= seeds.len() as u64 / 50, "{name} took effect only {count} times");
@@ -70,21 +70,27 @@ fn check_swarm(default_seeds: std::ops::Range<u64>, is_rollout: bool, counter_na
 fn honest_logs_converge_after_any_combination_of_rare_events() {
     let counter_names =
         ["sales", "forced_closures", "forged_quorums", "replacements", "enrolments", "convictions", "key_changes"];
-    check_swarm(0..256, false, &counter_names);
+    check_swarm(0..256, Theme::Operation, &counter_names);
 }
 
 #[test]
 fn honest_logs_converge_after_rare_events_during_a_rollout() {
-    check_swarm(0..96, true, &["sales", "forced_starts", "convictions"]);
+    check_swarm(0..96, Theme::Rollout, &["sales", "forced_starts", "convictions"]);
+}
+
+#[test]
+fn honest_chargers_continue_after_rare_events_around_abandonments() {
+    let counter_names = ["abandonments", "reserved_successors", "replacements", "convictions", "moved_chargers"];
+    check_swarm(0..96, Theme::Abandonment, &counter_names);
 }
 
 /// Charger 5 is retired before the previous key change has reached it.
 #[test]
 fn retired_charger_gets_each_key_that_does_not_exclude_it() {
-    run_script(&draw_script(91_200, false)).unwrap();
+    run_script(&draw_script(91_200, Theme::Operation)).unwrap();
 }
 
 #[test]
 fn validators_that_lose_their_data_fetch_the_certified_branch_of_a_forked_log() {
-    known_issues::assert_forked_log_survives_lost_quorum(true);
+    stalls::assert_forked_log_survives_lost_quorum(true);
 }

@@ -1,5 +1,4 @@
-//! Open bugs that the swarm has found. Each test first runs a control without the trigger, and expects only its last
-//! assertion to fail. Remove `should_panic` together with the bug.
+//! Stalls that the swarm has found. Where only an abandonment ends one, the test first shows the stall.
 
 use cowbridge_protocol::ChargerId;
 
@@ -26,28 +25,34 @@ fn build_trip_from_office(charger: ChargerId) -> Action {
     Action::Gossip { route: vec![Party::Office, Party::Charger(charger)], tour_count: 2 }
 }
 
+/// The logs converge without the restore in `actions`, and with it only after the treasurer's decision.
 #[track_caller]
-fn assert_logs_converge(actions: &[Action]) {
-    let [control, result] = [false, true].map(|is_restored| {
-        let actions = actions.iter().filter(|action| is_restored || !matches!(action, Action::RestoreOffice));
+fn assert_abandonment_ends_stall(mut actions: Vec<Action>) {
+    let run_actions = |actions| {
         let drain_route = list_honest_parties();
-        run_script(&Script {
-            is_regional: true,
-            is_rollout: false,
-            follows_valleys: false,
-            actions: actions.cloned().collect(),
-            drain_route,
-        })
-    });
-    control.expect("control");
-    result.expect("every log converges");
+        run_script(&Script { is_regional: true, is_rollout: false, follows_valleys: false, actions, drain_route })
+    };
+    let control = actions.iter().filter(|action| !matches!(action, Action::RestoreOffice));
+    run_actions(control.cloned().collect()).expect("control");
+    assert!(run_actions(actions.clone()).unwrap_err().to_string().contains("log=4 stalls"));
+    let chargers = ChargerId::range(0..CHARGER_COUNT).filter(|&id| id != TAMPERED && id != RETIRED).collect();
+    actions.extend([
+        build_full_tour(),
+        Action::ResumeOffice,
+        build_full_tour(),
+        Action::PublishPlan { valley: BUSY_VALLEY, validators: [4, 7, 8, 9].map(ChargerId).into() },
+        Action::Abandon { chargers, reports_loss: false },
+        build_full_tour(),
+    ]);
+    // A restored office first has the indexes of the successors reserved.
+    actions.extend_from_within(actions.len() - 2..);
+    run_actions(actions).expect("every log converges");
 }
 
 /// Seeds 93662 and 97124. The restored office does not know that a set needs the retired validator.
 #[test]
-#[should_panic(expected = "every log converges: log=4 stalls")]
-fn key_change_after_a_restore_excludes_no_validator_that_a_lost_plan_needs() {
-    assert_logs_converge(&[
+fn logs_continue_after_a_key_change_has_excluded_a_validator_of_a_lost_plan() {
+    assert_abandonment_ends_stall(vec![
         build_full_tour(),
         Action::BackUpOffice,
         build_plan(),
@@ -60,9 +65,8 @@ fn key_change_after_a_restore_excludes_no_validator_that_a_lost_plan_needs() {
 
 /// Seed 97139. The restored office does not know that a key change has excluded the validator.
 #[test]
-#[should_panic(expected = "every log converges: log=4 stalls")]
-fn plan_after_a_restore_names_no_validator_whose_retirement_is_lost() {
-    assert_logs_converge(&[
+fn logs_continue_after_a_plan_has_named_a_validator_whose_retirement_is_lost() {
+    assert_abandonment_ends_stall(vec![
         build_full_tour(),
         Action::BackUpOffice,
         Action::Retire(RETIRED),
@@ -74,12 +78,12 @@ fn plan_after_a_restore_names_no_validator_whose_retirement_is_lost() {
 
 /// Seed 98797. Three validators fetch the twin's branch again, and no statement is left that names the final one.
 #[test]
-#[should_panic(expected = "every log converges: log=3 differs")]
-fn validators_that_lose_their_data_fetch_the_final_branch_of_a_forked_log() {
+fn abandonment_ends_the_wait_for_a_quorum_that_has_lost_its_data() {
     assert_forked_log_survives_lost_quorum(false);
 }
 
-/// `is_certified`: a certificate names the final branch before the validators lose their data.
+/// `is_certified`: a certificate names the final branch before the validators lose their data. Otherwise
+/// the treasurer abandons the log.
 pub(super) fn assert_forked_log_survives_lost_quorum(is_certified: bool) {
     let build_route = |indexes: &[u32]| Vec::from_iter(indexes.iter().map(|&index| Party::Charger(ChargerId(index))));
     let [control, result] = [false, true].map(|is_quorum_lost| {
@@ -98,7 +102,13 @@ pub(super) fn assert_forked_log_survives_lost_quorum(is_certified: bool) {
         }
         actions.extend(is_quorum_lost.then_some(Action::LoseData(ChargerId(1))));
         let drain_route = [build_route(&[7, 4, 5, 9, 10]), vec![Party::Office], build_route(&[1, 2, 0, 8, 6])].concat();
-        run_script(&Script { is_regional: true, is_rollout: false, follows_valleys: false, actions, drain_route })
+        let mut script = Script { is_regional: true, is_rollout: false, follows_valleys: false, actions, drain_route };
+        if is_quorum_lost && !is_certified {
+            assert!(run_script(&script).unwrap_err().to_string().contains("log=3 differs"));
+            script.actions.push(Action::Gossip { route: script.drain_route.clone(), tour_count: 4 });
+            script.actions.push(Action::Abandon { chargers: vec![TAMPERED], reports_loss: false });
+        }
+        run_script(&script)
     });
     control.expect("control");
     result.expect("every log converges");

@@ -1,0 +1,102 @@
+//! What the office knows of abandoned logs. See `journal/successor-logs.md`.
+//!
+//! The last claims of their validators are lost, so the *terminal head* takes their role: the head that the successor's
+//! first entry cites. Once that entry is final, an honest charger has sold nothing beyond that head, and never will.
+
+use std::collections::HashMap;
+
+use cowbridge_protocol::{ChargerId, Claim, DriverId};
+
+use crate::books::Outflow;
+use crate::{CreditPositions, Office};
+
+/// How far the charger of an abandoned log has come.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum LogEnding {
+    /// It may still be selling in that log, because the decision has not reached it.
+    Awaited,
+    /// The office holds the log up to this terminal entry.
+    Terminal(Claim),
+    /// It is out of service or convicted, has signed no terminal entry, or the office lacks that entry.
+    Unknown,
+}
+
+#[derive(Clone, Copy)]
+pub struct AbandonedLogs<'a> {
+    office: &'a Office,
+}
+
+impl<'a> AbandonedLogs<'a> {
+    pub fn new(office: &'a Office) -> Self {
+        Self { office }
+    }
+
+    /// Returns `None` unless `log` is abandoned.
+    pub fn find_ending(self, log: ChargerId) -> Option<LogEnding> {
+        let (node, replica) = (&self.office.node, self.office.node.get_replica());
+        replica.get_directory().is_abandoned(log).then(|| match self.find_cited_head(log) {
+            _ if node.find_conviction(log).is_some() || replica.get_directory().is_contested(log) => LogEnding::Unknown,
+            Some(head) if self.holds_head(log, head) && replica.is_terminal_entry(log, head.length) => {
+                LogEnding::Terminal(head)
+            }
+            None if node.is_charger_in_good_standing(log) => LogEnding::Awaited,
+            _ => LogEnding::Unknown,
+        })
+    }
+
+    fn holds_head(self, log: ChargerId, head: Claim) -> bool {
+        self.office.node.get_replica().get_hash(log, head.length) == Some(head.hash)
+    }
+
+    /// Returns the head of `log` that a final entry cites, directly or through successors that were abandoned in turn.
+    fn find_cited_head(self, log: ChargerId) -> Option<Claim> {
+        let (replica, directory) = (self.office.node.get_replica(), self.office.node.get_replica().get_directory());
+        let successors = directory.list_charger_logs(log).skip(1);
+        let mut logs =
+            Vec::from_iter(successors.filter(|&id| !directory.is_contested(id) && replica.get_final_length(id) > 0));
+        let mut visited_logs = logs.clone();
+        while let Some(successor) = logs.pop() {
+            let Some((predecessor, head)) =
+                directory.find_predecessor_log(successor).zip(replica.find_cited_head(successor))
+            else {
+                continue;
+            };
+            if predecessor == log {
+                return Some(head);
+            }
+            if head.length > 0 && self.holds_head(predecessor, head) && !visited_logs.contains(&predecessor) {
+                visited_logs.push(predecessor);
+                logs.push(predecessor);
+            }
+        }
+        None
+    }
+
+    /// Returns what has left the accounts that the entries between the final prefix and the terminal `head` concern, or
+    /// `None` unless those entries are valid. The books must have caught up.
+    ///
+    /// The replay continues past a record or a transfer that the office lacks. That credit is in none of its positions.
+    pub(crate) fn sum_outflows(self, log: ChargerId, head: Claim) -> Option<HashMap<DriverId, Outflow>> {
+        let (state, mut outflows) = (self.office.books.states[log].clone().into_partial(), HashMap::new());
+        let mut length = state.get_length();
+        self.office.node.replay_claim(&state, head, |entry| {
+            length = entry.sequence + 1;
+            for posting in entry.postings.iter().filter(|it| self.office.registry.members.contains_key(&it.driver)) {
+                let get_final_outflow = || CreditPositions::new(self.office).get_position(posting.driver, log).outflow;
+                outflows.entry(posting.driver).or_insert_with(get_final_outflow).apply(&posting.kind);
+            }
+        });
+        (length == head.length).then_some(outflows)
+    }
+
+    /// Lists the logs whose chargers have yet to continue in their successors, each with the estimated time of the decision.
+    pub fn list_awaited_logs(self) -> Vec<(ChargerId, i64)> {
+        let directory = self.office.node.get_replica().get_directory();
+        let find_time = |log| {
+            let time = self.office.registry.public_record_times.get(&directory.find_succession(log)?.value.number);
+            Some((log, time.copied().unwrap_or(directory.get_roster().start_time)))
+        };
+        let logs = directory.list_abandoned_logs().filter(|&log| self.find_ending(log) == Some(LogEnding::Awaited));
+        logs.filter_map(find_time).collect()
+    }
+}
