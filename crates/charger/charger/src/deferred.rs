@@ -168,10 +168,11 @@ impl Charger {
         let repayments = replica.list_notices().filter(|&(source, notice)| {
             matches!(notice.kind, NoticeKind::IncomingTransfer { .. })
                 && state.get_advances().get_debt_wh(notice.driver) > 0
-                && notice.sequence < replica.get_final_length(source)
+                && replica.is_transfer_spendable(EntryId { log: source, sequence: notice.sequence })
+                // A certified transfer has no nonce, so it waits for a purchase.
                 && self
                     .read_transfer_nonce(source, notice.sequence)
-                    .is_some_and(|nonce| filter.is_due(nonce, REPAYMENT_TIMEOUT_MINUTES))
+                    .map_or(filter.is_purchase, |nonce| filter.is_due(nonce, REPAYMENT_TIMEOUT_MINUTES))
         });
         let debtors = BTreeSet::from_iter(repayments.map(|(_, notice)| notice.driver));
         for driver in debtors {

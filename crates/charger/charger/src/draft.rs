@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use cowbridge_ledger::{Account, Channel, Citations, LogState};
 use cowbridge_node::{NodeError, NoticeKind, RecordLookup};
-use cowbridge_protocol::{Claim, DriverId, Operation, PrivateRecord, PublicKey, RecordNumber};
+use cowbridge_protocol::{Claim, DriverId, EntryId, Operation, PrivateRecord, PublicKey, RecordNumber};
 use cowbridge_sync::Refusal;
 
 use crate::Charger;
@@ -132,7 +132,7 @@ impl Charger {
         }));
         let (mut last_sequences, mut incoming_wh) = (BTreeMap::new(), 0_u32);
         for &(source, sequence, _, amount_wh) in transfers.iter().filter(|transfer| transfer.2 == driver) {
-            if sequence < replica.get_final_length(source) {
+            if replica.is_transfer_spendable(EntryId { log: source, sequence }) {
                 last_sequences.insert(source, sequence);
                 account.escrow_wh = account.escrow_wh.saturating_add(amount_wh);
             } else if self.node.is_in_good_standing(source) {

@@ -136,6 +136,7 @@ pub enum Stream {
     Openings = 3,
     Accusation = 4,
     ReplacedKey = 5,
+    TransferList = 7,
 }
 
 pub(crate) const KEYSTREAM_INPUT_BYTES: usize = 45;

@@ -55,6 +55,7 @@ mod signing_key;
 mod statement;
 mod stream_item;
 mod top_up;
+mod transfer_list;
 mod validator_plan;
 mod valleys;
 mod value_pool;
@@ -114,6 +115,7 @@ pub use top_up::{
     AllowanceSlip, GrantSlip, MAX_GRANT_PART_COUNT, RecordSummary, TopUpRequest, UnavailableChargers, WalletUpdate,
     merge_parts,
 };
+pub use transfer_list::{ListedItem, ListedKind, TransferList, decode_listed_items};
 pub use validator_plan::{Closure, ValidatorPlan, ValidatorPlans, ValidatorPolicy, ValidatorPolicyChange};
 pub use valleys::{Valley, ValleyIndex, Valleys};
 pub use value_pool::PoolSlot;

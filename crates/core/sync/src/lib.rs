@@ -43,7 +43,7 @@ pub use branch::{MAX_BRANCH_BLOCK_COUNT, MAX_REQUESTED_HEAD_COUNT, RequestedHead
 pub use charger_set::ChargerSet;
 pub use checkpoints::{
     CheckpointCache, CheckpointId, CheckpointPosition, CheckpointQueue, CheckpointSubject, CheckpointUpdate,
-    HeldCheckpoint, ReceivedCheckpoint, ValleyCheckpoints,
+    HeldCheckpoint, HeldTransfers, ReceivedCheckpoint, TransferUpdate, ValleyCheckpoints,
 };
 pub use evidence::{AccusationClass, EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT};
 pub use history::{

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountQuery, AccountReport, CheckpointPosition, CheckpointUpdate, Customer, EvidencePosition, Item, KeyDelivery,
-    KeyPosition, Offer, OrderResult, Payment, RecordRequest, Refusal, ReleaseInventory, Salt, Shortfall, WireSummary,
+    KeyPosition, Offer, OrderResult, Payment, RecordRequest, Refusal, ReleaseInventory, Salt, Shortfall,
+    TransferUpdate, WireSummary,
 };
 
 pub const MAX_RECEIPT_QUERY_COUNT: usize = 32;
@@ -106,6 +107,8 @@ pub enum Message {
     /// Precedes the summary of a charger that writes format 4, and then that of the phone, unless it would be empty.
     CheckpointPositions(Vec<CheckpointPosition>),
     Checkpoint(CheckpointUpdate),
+    /// Follows the certificate that commits to the list, unless the receiver holds that.
+    TransferUpdate(TransferUpdate),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -156,7 +159,7 @@ impl Message {
             | Self::TransientShortfall(_)
             | Self::RecordRequest(_) => Item::Summary,
             Self::Statement(_) | Self::CodedStatement(_) => Item::Statements,
-            Self::CheckpointPositions(_) | Self::Checkpoint(_) => Item::Checkpoints,
+            Self::CheckpointPositions(_) | Self::Checkpoint(_) | Self::TransferUpdate(_) => Item::Checkpoints,
             Self::Records(_) | Self::KeyDelivery(_) => Item::Records,
             Self::Segments(_) | Self::ReissuedSegments(_) => Item::Segments,
             Self::ReleaseInventory(_) | Self::ReleasePiece(_) => Item::Releases,

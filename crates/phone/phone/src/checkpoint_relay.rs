@@ -1,14 +1,19 @@
 //! Carries checkpoints. A phone verifies every signature, but knows no charger's quorum set.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{Certificate, ChargerId, DecodeError, Directory, ValleyIndex, VerifyError, WireCertificate};
+use cowbridge_protocol::{
+    Certificate, ChargerId, Checkpoint, DecodeError, Directory, ListedItem, TransferList, ValleyIndex, VerifyError,
+    WireCertificate, decode_listed_items,
+};
 use cowbridge_sync::policy::LIMITS;
 use cowbridge_sync::{
     CheckpointCache, CheckpointPosition, CheckpointQueue, CheckpointUpdate, HeldCheckpoint, Message,
     ReceivedCheckpoint, Salt, Sender,
 };
+use serde_bytes::ByteBuf;
 
 use crate::Phone;
 use crate::upload_plan::Recipient;
@@ -21,6 +26,8 @@ const MAX_UNPLANNED_SIGNER_COUNT: usize = 16;
 const MAX_UNKNOWN_SIGNER_COUNT: usize = 256;
 /// With its hash.
 const HEAD_BYTES: usize = 37;
+
+type StoredChanges = (Vec<(bool, WireCertificate)>, Vec<(Arc<Checkpoint>, ByteBuf)>);
 
 #[derive(Default)]
 pub(crate) struct CheckpointRelay {
@@ -62,13 +69,22 @@ impl CheckpointRelay {
     pub fn measure_bytes(&self) -> usize {
         let measure =
             |it: &Certificate| size_of_val(it.list_signatures()) + it.get_checkpoint().heads.len() * HEAD_BYTES;
-        self.cache.list_valleys().flat_map(|(_, held)| held.list_all()).map(measure).sum()
+        let lists = self.cache.list_valleys().filter_map(|(_, held)| held.transfers.get_list());
+        let list_bytes = lists.map(|list| list.as_bytes().len());
+        self.cache.list_valleys().flat_map(|(_, held)| held.list_all()).map(measure).chain(list_bytes).sum()
     }
 
-    /// Encodes each checkpoint that differs from its copy in `saved`, with whether it is the valley's certificate.
+    /// Encodes each checkpoint that differs from its copy in `saved`, with whether it is the valley's certificate, and then
+    /// the checkpoint and the new items of each changed transfer list.
     pub fn encode_changes(&self, saved: &CheckpointCache) -> Option<Vec<u8>> {
-        let mut changes = Vec::new();
+        let (mut changes, mut list_changes) = (Vec::new(), Vec::new());
         for (valley, held) in self.cache.list_valleys() {
+            let saved_list = saved.get_valley(valley).transfers.get_list();
+            if let Some(list) = held.transfers.get_list().filter(|&list| Some(list) != saved_list) {
+                let saved_items = saved_list.map(TransferList::list_items).unwrap_or_default();
+                let items = list.list_items().into_iter().filter(|item| saved_items.binary_search(item).is_err());
+                list_changes.push((list.get_checkpoint(), ByteBuf::from(ListedItem::encode_all(items))));
+            }
             let certificate =
                 held.get_certificate().filter(|&it| Some(it) != saved.get_valley(valley).get_certificate());
             changes.extend(certificate.map(|certificate| (true, certificate.to_wire(|_, _| true))));
@@ -76,7 +92,7 @@ impl CheckpointRelay {
                 held.list_proposals().iter().filter(|it| !saved.get_valley(valley).list_proposals().contains(it));
             changes.extend(proposals.map(|proposal| (false, proposal.to_wire(|_, _| false))));
         }
-        (!changes.is_empty()).then(|| encode(&changes))
+        (changes.len() + list_changes.len() > 0).then(|| encode(&(changes, list_changes)))
     }
 
     /// Returns `None` if the charger with the position `peer` can have nothing new.
@@ -91,16 +107,20 @@ impl CheckpointRelay {
         // A certificate that the phone has taken on trust may be forged, so it must not keep out one of a lower rank.
         let is_trusted = held.get_certificate().is_some_and(|it| it.reaches_planned_threshold(directory).is_none());
         let rank = if is_trusted && peer.rank? < held.get_rank() { Default::default() } else { held.get_rank() };
-        (peer.rank? > rank || needs_quorum || peer.collects_proposals || !peer.held.is_empty()).then(|| {
-            let open = held.get_certificate().filter(|_| needs_quorum).into_iter().chain(held.list_proposals());
-            CheckpointPosition {
-                log: peer.log,
-                rank: Some(rank),
-                collects_proposals: true,
-                needs_quorum,
-                held: open.map(|certificate| HeldCheckpoint::new(certificate, salt)).collect(),
-            }
-        })
+        let offers_list = peer.transfer_lag == Some(0) && held.lacks_transfer_list();
+        (peer.rank? > rank || offers_list || needs_quorum || peer.collects_proposals || !peer.held.is_empty()).then(
+            || {
+                let open = held.get_certificate().filter(|_| needs_quorum).into_iter().chain(held.list_proposals());
+                CheckpointPosition {
+                    log: peer.log,
+                    rank: Some(rank),
+                    transfer_lag: held.get_transfer_lag(),
+                    collects_proposals: true,
+                    needs_quorum,
+                    held: open.map(|certificate| HeldCheckpoint::new(certificate, salt)).collect(),
+                }
+            },
+        )
     }
 }
 
@@ -116,10 +136,18 @@ impl Phone {
         wire.map_or(Ok(()), |wire| self.keep_checkpoint(wire, is_whole, time))
     }
 
-    /// Replays `frames` of [`CheckpointRelay::encode_changes`], newest first, so that it verifies nothing obsolete.
+    /// Replays `frames` of [`CheckpointRelay::encode_changes`]. It takes the newest checkpoints first, so that it
+    /// verifies nothing obsolete.
     pub(crate) fn restore_checkpoints(&mut self, frames: &[&[u8]], time: i64) -> Result<(), DecodeError> {
-        for frame in frames.iter().rev() {
-            for (is_whole, wire) in decode::<Vec<(bool, WireCertificate)>>(frame)? {
+        let frames = frames.iter().map(|frame| decode(frame)).collect::<Result<Vec<StoredChanges>, _>>()?;
+        for (checkpoint, items) in frames.iter().flat_map(|(_, list_changes)| list_changes) {
+            if let Some(valley) = self.region.directory.get_valleys().find_named_valley(&checkpoint.valley) {
+                let transfers = &mut self.relay.checkpoints.cache.get_valley_mut(valley).transfers;
+                transfers.advance_list(checkpoint, decode_listed_items(items)?, &self.region.directory);
+            }
+        }
+        for (changes, _) in frames.into_iter().rev() {
+            for (is_whole, wire) in changes {
                 let valley = self.region.directory.get_valleys().find_named_valley(&wire.checkpoint.valley);
                 let held = valley.map(|valley| self.relay.checkpoints.cache.get_valley(valley));
                 if held.is_some_and(|held| {

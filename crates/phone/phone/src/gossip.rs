@@ -171,6 +171,9 @@ impl PhoneGossip {
             (Phase::Download, Message::Checkpoint(update)) => {
                 self.invalid_signature_count += usize::from(phone.receive_checkpoint(update, &self.salt, time).is_err())
             }
+            (Phase::Download, Message::TransferUpdate(update)) => {
+                phone.relay.checkpoints.cache.receive_transfer_update(&update, &phone.region.directory)?
+            }
             (Phase::Download, Message::KeyDelivery(delivery)) => phone.receive_key_delivery(delivery)?,
             (Phase::Download, Message::ReleaseInventory(inventory)) => {
                 phone.relay.releases.answer_inventory(

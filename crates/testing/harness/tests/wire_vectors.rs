@@ -12,7 +12,7 @@ use cowbridge_protocol::*;
 use cowbridge_sync::{
     CheckpointPosition, CheckpointSubject, CheckpointUpdate, Customer, HeldCheckpoint, KeyDelivery, LinkBinding,
     LogPosition, Message, MissingPieces, Offer, Payment, Peer, RecordRanges, RecordRequest, RecordSet, Refusal,
-    ReleaseInventory, Salt, Shortfall, Summary, pack_records,
+    ReleaseInventory, Salt, Shortfall, Summary, TransferUpdate, pack_records,
 };
 use serde_json::{Value, json};
 
@@ -300,6 +300,14 @@ fn add_checkpoint_vectors(vectors: &mut Vectors, directory: &Directory, charger_
     vectors.add_message("checkpoint of the segment above, signed by charger 0", Message::Checkpoint(update));
     let name = "positions that list it, for a salt of 16 times the byte 5";
     vectors.add_message(name, Message::CheckpointPositions(vec![position]));
+    let item = ListedItem { log, kind: ListedKind::Transfer, sequence: 0, key_id: None, ciphertext: &[] };
+    let mut bytes = encode(&(DriverId(7), ChargerId(1), 2_450_u32));
+    item.apply_keystream(&LedgerKey([4; 32]), &mut bytes);
+    let items = vec![ListedItem { ciphertext: &bytes, ..item }];
+    let list = TransferList::from_items(certificate.get_checkpoint().clone(), items, directory).unwrap();
+    let name = "list with a transfer of 2,450 Wh by driver 7 to charger 1, in entry 0";
+    vectors.add_message(name, Message::TransferUpdate(TransferUpdate::new(&list, log, None)));
+    vectors.add_vector("commitment", "the list above", encode(&list.compute_commitment()));
     let proposer = Checkpoint::select_proposer("north", 2, ChargerId::range(0..100));
     vectors.add_vector("proposer of a round", "valley north, round 2, validators 0 to 99", encode(&proposer.unwrap()));
 }

@@ -50,7 +50,7 @@ impl UpdateObserver {
         }
         let incoming = replica.list_notices().filter(|&(source, notice)| {
             matches!(notice.kind, NoticeKind::IncomingTransfer { .. })
-                && notice.sequence < replica.get_final_length(source)
+                && replica.is_transfer_spendable(cowbridge_protocol::EntryId { log: source, sequence: notice.sequence })
         });
         let incoming = BTreeSet::from_iter(incoming.map(|(source, notice)| (source, notice.sequence)));
         for &(source, sequence) in incoming.difference(&self.incoming_transfers) {

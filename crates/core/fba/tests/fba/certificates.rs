@@ -7,8 +7,8 @@ use crate::closures::create_all_events;
 use crate::is_large_run;
 use crate::model::Head;
 use crate::model::regions::{
-    AGREEMENT, CERTIFICATION, CERTIFIED_FINALITY, CONSENT, Cooperative, Defect, MONOTONICITY, PROGRESS, PlanSpec,
-    Records, State,
+    AGREEMENT, CERTIFICATION, CERTIFIED_FINALITY, CONSENT, Cooperative, Defect, LogSpec, MONOTONICITY, PROGRESS,
+    PlanSpec, Records, State,
 };
 use crate::regions::{BYZANTINE, create_plan, create_plan_change};
 
@@ -197,6 +197,28 @@ fn validator_votes_again_after_a_restart_from_a_snapshot() {
     assert!(cooperative.can_violate(Defect::NewerSnapshot, PROGRESS));
     cooperative
         .check_exhaustively(|_, state| state.logs[0][2].snapshot_head != Head::EMPTY && state.is_final_at(0, 2, 2));
+}
+
+/// Node 2 echoes `b`, and then gets a certificate of `a`.
+#[test]
+fn validator_that_leaves_its_branch_for_a_certified_one_still_finalizes() {
+    let cooperative = Cooperative {
+        honest_count: 3,
+        certifying_node: Some(2),
+        has_only_certificates: false,
+        ..create_four_validators("a b")
+    };
+    cooperative.check_exhaustively(|_, state| state.logs[0][2].is_lost.contains(&true));
+}
+
+/// Log 1 is idle under the founding plan, while log 0 enters the second one.
+#[test]
+fn idle_log_is_certified_after_its_valley_has_left_its_plan() {
+    let plans = vec![create_echo_plan(1, [NodeIndex(0)]), create_echo_plan(1, [NodeIndex(1)])];
+    let mut cooperative = create_cooperative("a aa", plans.clone(), 2);
+    cooperative.logs.push(LogSpec { heads: Head::parse_list("a"), plans, ..LogSpec::default() });
+    assert!(cooperative.can_violate(Defect::NoRecertification, CERTIFICATION));
+    cooperative.check_exhaustively(|_, state| has_certified(state, 2) && state.certifications[1].head != Head::EMPTY);
 }
 
 /// The certifying node may know a cited transfer only from a certificate.

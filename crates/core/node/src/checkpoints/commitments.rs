@@ -1,17 +1,41 @@
 //! The one place where a proposer chooses, and a signer recomputes, what a checkpoint commits to beyond its heads.
 
-use cowbridge_protocol::{Checkpoint, Commitment};
+use std::sync::Arc;
+
+use cowbridge_protocol::{Checkpoint, Commitment, CommitmentTag, TransferList};
 
 use super::Verdict;
+use super::transfer_lists::compute_transfer_list;
 use crate::Replica;
 
 /// Returns the commitments for `checkpoint`, whose heads are final here, in ascending order of tag.
-pub(super) fn propose_commitments(_checkpoint: &Checkpoint, _replica: &Replica) -> Vec<Commitment> {
-    Vec::new()
+/// `transfers` is the valley's newest certified list.
+pub(super) fn propose_commitments(
+    checkpoint: &Checkpoint,
+    transfers: Option<&TransferList>,
+    replica: &Replica,
+) -> Vec<Commitment> {
+    Vec::from_iter(commit_to_transfers(checkpoint, transfers, replica))
 }
 
 /// Recomputes one `commitment` of `checkpoint`, whose heads are final here. Every commit asks again after
 /// [`Verdict::Pending`], so that result must be cheap.
-pub(super) fn check_commitment(_commitment: &Commitment, _checkpoint: &Checkpoint, _replica: &Replica) -> Verdict {
-    Verdict::Refused
+pub(super) fn check_commitment(
+    commitment: &Commitment,
+    checkpoint: &Checkpoint,
+    transfers: Option<&TransferList>,
+    replica: &Replica,
+) -> Verdict {
+    match commitment.tag {
+        CommitmentTag::TRANSFERS => match commit_to_transfers(checkpoint, transfers, replica) {
+            None => Verdict::Pending,
+            Some(expected) if expected == *commitment => Verdict::Valid,
+            Some(_) => Verdict::Refused,
+        },
+        _ => Verdict::Refused,
+    }
+}
+
+fn commit_to_transfers(checkpoint: &Checkpoint, base: Option<&TransferList>, replica: &Replica) -> Option<Commitment> {
+    Some(compute_transfer_list(Arc::new(checkpoint.clone()), base, replica)?.compute_commitment())
 }

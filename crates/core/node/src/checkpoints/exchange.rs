@@ -36,6 +36,7 @@ impl Certifier<'_> {
             let mut position = CheckpointPosition {
                 log,
                 rank: (!committee.get_validators().has_refused_plan()).then(|| held.get_rank()),
+                transfer_lag: held.get_transfer_lag(),
                 collects_proposals: (committee.is_nearby() || is_overdue) && held_bytes < budget_bytes,
                 needs_quorum: !committee.get_federation().has_short_certificates(),
                 held: Vec::new(),

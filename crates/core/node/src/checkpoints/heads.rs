@@ -69,7 +69,7 @@ impl Certifier<'_> {
         }
     }
 
-    /// Makes the certified heads durable, and each valley's latest plan. The ballots must be durable.
+    /// Makes the certified heads durable, with their transfers and each valley's latest plan. The ballots must be durable.
     pub fn guard_heads(&mut self) -> Result<(), NodeError> {
         if !self.uses_certificates() {
             return Ok(());
@@ -82,6 +82,9 @@ impl Certifier<'_> {
                 logs.for_each(|&log| storage.raise_first_plan(&valley.name, self.replica.get_final_plan(log)));
             }
         }
-        self.store.write_durably(|store| Ok(storage.save(&mut *store.secure_disk, self.replica)?))
+        self.store.write_durably(|store| {
+            storage.save(&mut *store.secure_disk, self.replica)?;
+            Ok(self.replica.save_certified_transfers(self.round)?)
+        })
     }
 }

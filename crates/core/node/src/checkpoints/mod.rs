@@ -8,13 +8,16 @@ mod heads;
 mod rounds;
 mod signer;
 mod storage;
+mod transfer_lists;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_fba::{Federation, PlanId, Succession};
-use cowbridge_protocol::{Certificate, ChargerId, Checkpoint, Hash, ValleyIndex};
+use cowbridge_protocol::{
+    Certificate, ChargerId, Checkpoint, CheckpointRank, DecodeError, Directory, Hash, ValleyIndex,
+};
 use cowbridge_storage::{Disk, StorageError};
-use cowbridge_sync::CheckpointCache;
+use cowbridge_sync::{CheckpointCache, TransferUpdate};
 
 pub use self::signer::Verdict;
 pub(crate) use self::signer::{check_checkpoint, draft_checkpoint};
@@ -24,7 +27,7 @@ use self::storage::HeadStorage;
 use crate::consensus::{Committee, Consensus};
 use crate::evidence::EvidenceStore;
 use crate::store::Store;
-use crate::{Identity, Replica};
+use crate::{Identity, Replica, ValleyState};
 
 /// What the node remembers of one valley besides its checkpoints. None of it is stored, and no safety rule reads it.
 #[derive(Default)]
@@ -39,6 +42,8 @@ struct ValleyProgress {
     change_round: Option<u32>,
     /// The last round in which a visitor collected a whole quorum.
     quorum_round: Option<u32>,
+    /// That of the last transfer list that the replica has read.
+    read_rank: CheckpointRank,
 }
 
 pub(crate) struct Checkpoints {
@@ -48,6 +53,8 @@ pub(crate) struct Checkpoints {
     new_certificates: Vec<(ValleyIndex, Certificate)>,
     /// The valleys whose certificate has heads that wait for a record.
     unmerged_valleys: BTreeSet<ValleyIndex>,
+    /// The states of the valleys, and the round, with which the replica has last read the transfer lists.
+    list_readers: Option<(Vec<ValleyState>, u32)>,
     storage: HeadStorage,
 }
 
@@ -65,17 +72,27 @@ pub(crate) struct Certifier<'a> {
 
 impl Checkpoints {
     pub fn open(secure_disk: &dyn Disk, replica: &mut Replica, identity: &Identity) -> Result<Self, StorageError> {
+        replica.load_certified_transfers()?;
         Ok(Self {
             cache: CheckpointCache::default(),
             progress: BTreeMap::new(),
             new_certificates: Vec::new(),
             unmerged_valleys: BTreeSet::new(),
+            list_readers: None,
             storage: HeadStorage::open(secure_disk, replica, identity)?,
         })
     }
 
     pub fn get_cache(&self) -> &CheckpointCache {
         &self.cache
+    }
+
+    pub fn receive_transfer_update(
+        &mut self,
+        update: &TransferUpdate,
+        directory: &Directory,
+    ) -> Result<(), DecodeError> {
+        self.cache.receive_transfer_update(update, directory)
     }
 
     fn get_progress(&mut self, valley: ValleyIndex) -> &mut ValleyProgress {

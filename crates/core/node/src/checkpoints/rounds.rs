@@ -44,7 +44,8 @@ impl Certifier<'_> {
         {
             return;
         }
-        match check_checkpoint(checkpoint, valley, self.get_succession(valley), self.replica) {
+        let transfers = self.checkpoints.cache.get_valley(valley).transfers.get_list();
+        match check_checkpoint(checkpoint, valley, self.get_succession(valley), self.replica, transfers) {
             Verdict::Valid => {
                 let directory = self.replica.get_directory();
                 proposal.attach_hashes(&[], directory, |log, length| self.replica.get_hash(log, length));
@@ -80,7 +81,13 @@ impl Certifier<'_> {
         if signed.any(|held| (round + 1..=current_round).contains(&held.get_checkpoint().round)) {
             return;
         }
-        let checkpoint = draft_checkpoint(valley, succession, (round, proposer), self.replica, held.get_rank());
+        let checkpoint = draft_checkpoint(
+            valley,
+            succession,
+            (round, proposer),
+            self.replica,
+            (held.get_rank(), held.transfers.get_list()),
+        );
         if let Some(checkpoint) = checkpoint.filter(|checkpoint| self.find_federation(valley, checkpoint).is_some()) {
             self.checkpoints.get_progress(valley).next_round = Some(round.max(current_round.saturating_sub(1)) + 1);
             let directory = self.replica.get_directory();

@@ -2,14 +2,14 @@
 
 use cowbridge_fba::{CertifiedPrefix, PlanId, Succession};
 use cowbridge_protocol::{
-    ChargerId, Checkpoint, CheckpointHead, CheckpointRank, Hash, MAX_CHECKPOINT_LOG_COUNT, ValleyIndex,
+    ChargerId, Checkpoint, CheckpointHead, CheckpointRank, Hash, MAX_CHECKPOINT_LOG_COUNT, TransferList, ValleyIndex,
 };
 
 use super::commitments::{check_commitment, propose_commitments};
 use crate::Replica;
 
-/// Whether a node may sign a checkpoint. The greater value decides.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+/// Whether a node may sign a checkpoint.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Verdict {
     Valid,
     /// The node has yet to finalize or to apply something.
@@ -28,13 +28,13 @@ fn collect_hashes(heads: &[CheckpointHead], replica: &Replica) -> Option<Vec<Has
 }
 
 /// Returns a checkpoint of all that the node may sign of `valley` under the newest plan of `succession`, if
-/// that outranks `certified_rank`.
+/// that outranks `certified_rank`. `transfers` is any certified list of the valley.
 pub(crate) fn draft_checkpoint(
     valley: ValleyIndex,
     succession: &Succession,
     (round, proposer): (u32, ChargerId),
     replica: &Replica,
-    certified_rank: CheckpointRank,
+    (certified_rank, transfers): (CheckpointRank, Option<&TransferList>),
 ) -> Option<Checkpoint> {
     let (valley, plan) = (replica.get_directory().get_valleys().get_valley(valley), succession.get_newest().plan);
     let describe_log = |&log: &ChargerId| {
@@ -48,7 +48,7 @@ pub(crate) fn draft_checkpoint(
     let checkpoint =
         Checkpoint { valley: valley.name.clone(), plan, round, proposer, heads, heads_digest, commitments: Vec::new() };
     (checkpoint.compute_rank() >= CheckpointRank { commitment_count: 0, ..certified_rank }).then_some(())?;
-    let checkpoint = Checkpoint { commitments: propose_commitments(&checkpoint, replica), ..checkpoint };
+    let checkpoint = Checkpoint { commitments: propose_commitments(&checkpoint, transfers, replica), ..checkpoint };
     (checkpoint.compute_rank() > certified_rank).then_some(checkpoint)
 }
 
@@ -58,6 +58,7 @@ pub(crate) fn check_checkpoint(
     valley: ValleyIndex,
     succession: &Succession,
     replica: &Replica,
+    transfers: Option<&TransferList>,
 ) -> Verdict {
     let is_final = |&CheckpointHead { log, prefix }: &CheckpointHead| {
         replica.get_directory().get_valleys().find_valley(log) == Some(valley)
@@ -72,6 +73,8 @@ pub(crate) fn check_checkpoint(
     if Checkpoint::digest_hashes(&hashes) != checkpoint.heads_digest {
         return Verdict::Refused;
     }
-    let verdicts = checkpoint.commitments.iter().map(|commitment| check_commitment(commitment, checkpoint, replica));
-    verdicts.fold(Verdict::Valid, Verdict::max)
+    // The transfer list has the lowest tag, and is computed only once nothing else is pending.
+    let mut verdicts =
+        checkpoint.commitments.iter().rev().map(|it| check_commitment(it, checkpoint, transfers, replica));
+    verdicts.find(|&verdict| verdict != Verdict::Valid).unwrap_or(Verdict::Valid)
 }

@@ -17,7 +17,7 @@ pub(super) fn list_priority_logs(replica: &Replica, further_logs: &[ChargerId]) 
     };
     let sources = replica.list_notices().filter(|(id, notice)| {
         matches!(notice.kind, crate::NoticeKind::IncomingTransfer { .. })
-            && notice.sequence >= replica.get_final_length(*id)
+            && !replica.is_transfer_spendable(cowbridge_protocol::EntryId { log: *id, sequence: notice.sequence })
     });
     let get_valley = |id| replica.get_directory().get_valleys().find_valley(id);
     let neighbors = replica.list_log_ids().filter(|&id| get_valley(id) == get_valley(own_log));

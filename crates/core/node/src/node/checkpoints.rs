@@ -1,8 +1,10 @@
 //! The methods of [`Node`] for checkpoints and certificates.
 
-use cowbridge_protocol::{Checkpoint, CheckpointRank, LedgerFormat, ValleyIndex, VerifyError, WireCertificate};
+use cowbridge_protocol::{
+    Checkpoint, CheckpointRank, DecodeError, LedgerFormat, ValleyIndex, VerifyError, WireCertificate,
+};
 use cowbridge_sync::policy::LIMITS;
-use cowbridge_sync::{CheckpointCache, CheckpointUpdate, Link, Message, Salt};
+use cowbridge_sync::{CheckpointCache, CheckpointUpdate, Link, Message, Salt, TransferUpdate};
 
 use crate::checkpoints::{Certifier, check_checkpoint, draft_checkpoint};
 use crate::{Node, Verdict};
@@ -30,7 +32,13 @@ impl Node {
     pub fn draft_checkpoint(&self, valley: ValleyIndex, round: u32) -> Option<Checkpoint> {
         let succession = self.consensus.list_committees()[usize::from(valley)].get_succession();
         let proposer = self.replica.get_voter()?;
-        draft_checkpoint(valley, succession, (round, proposer), &self.replica, CheckpointRank::default())
+        draft_checkpoint(
+            valley,
+            succession,
+            (round, proposer),
+            &self.replica,
+            (CheckpointRank::default(), self.get_checkpoints().get_valley(valley).transfers.get_list()),
+        )
     }
 
     /// Returns whether this node may sign `checkpoint`.
@@ -38,7 +46,13 @@ impl Node {
         let valley = self.replica.get_directory().get_valleys().find_named_valley(&checkpoint.valley);
         valley.map_or(Verdict::Pending, |valley| {
             let succession = self.consensus.list_committees()[usize::from(valley)].get_succession();
-            check_checkpoint(checkpoint, valley, succession, &self.replica)
+            check_checkpoint(
+                checkpoint,
+                valley,
+                succession,
+                &self.replica,
+                self.get_checkpoints().get_valley(valley).transfers.get_list(),
+            )
         })
     }
 
@@ -46,6 +60,12 @@ impl Node {
     /// takes its heads as final.
     pub fn receive_certificate(&mut self, wire: WireCertificate, time: i64) -> Result<(), VerifyError> {
         self.begin_certification(time).receive_certificate(wire)
+    }
+
+    /// Takes items of the transfer list of a held certificate. The next commit reads the list, if they complete it.
+    pub fn receive_transfer_update(&mut self, update: &TransferUpdate) -> Result<(), DecodeError> {
+        self.store.count_learned_statement(update.items.len());
+        self.checkpoints.receive_transfer_update(update, self.replica.get_directory())
     }
 
     pub(super) fn receive_checkpoint(

@@ -260,6 +260,7 @@ impl Contact {
             (Phase::Upload(_), Message::Checkpoint(update)) => {
                 self.invalid_signature_count += usize::from(node.receive_checkpoint(update, &self.salt, time).is_err())
             }
+            (Phase::Upload(_), Message::TransferUpdate(update)) => node.receive_transfer_update(&update)?,
             (Phase::Upload(_), Message::KeyDelivery(delivery)) => node.receive_key_delivery(delivery, time)?,
             (Phase::Upload(_), Message::Segments(bytes)) => {
                 self.invalid_signature_count += node.receive_segments(&bytes)?

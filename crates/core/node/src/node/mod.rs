@@ -132,6 +132,7 @@ impl Node {
         self.begin_round().repair_damage();
         self.update_valley_states(time);
         self.begin_certification(time).take_new_certificates();
+        self.begin_certification(time).read_transfer_lists();
         let mut round = self.begin_round();
         round.run_voting_rules();
         let scopes = round.list_due_scopes(time);
@@ -145,6 +146,7 @@ impl Node {
         self.store.compact_if_due(&mut self.replica, self.evidence.get_convictions(), time)?;
         permits.into_iter().for_each(|permit| self.begin_round().publish_statement(permit, time));
         self.begin_certification(time).sign_checkpoints();
+        self.begin_certification(time).compute_transfer_lists();
         if self.identity.peer == Peer::Office {
             self.monitor.record_contact(&self.consensus, &self.replica, &self.evidence, time);
             if self.monitor.is_save_due(time) {

@@ -247,10 +247,14 @@ impl<'a> AccountReporter<'a> {
         let logs = ChargerId::enumerate(&self.replica.logs).filter(|(id, _)| !projected_rows.contains_key(id));
         let notices =
             logs.flat_map(|(id, log)| log.content.list_unchecked_transfers().iter().map(move |notice| (id, notice)));
-        notices
-            .filter_map(|(log, it)| {
-                Some((EntryId { log, sequence: it.sequence }, it.find_transfer(self.replica.own_log)?))
-            })
+        let held = notices.filter_map(|(log, it)| {
+            Some((EntryId { log, sequence: it.sequence }, it.find_transfer(self.replica.own_log)?))
+        });
+        let is_beyond_prefix = |source: EntryId| {
+            self.replica.get_prefix(source.log).is_some_and(|prefix| source.sequence >= prefix.get_length())
+        };
+        let listed = self.replica.certified_transfers.list_transfers(driver);
+        held.chain(listed.filter(|&(source, _)| is_beyond_prefix(source)))
             .filter(|&(source, transfer)| {
                 transfer.driver == driver && !self.replica.is_in_transit(source, transfer.destination)
             })

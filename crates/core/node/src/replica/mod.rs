@@ -13,6 +13,7 @@ mod archive_index;
 mod archiving;
 mod ballot_editor;
 mod certified_heads;
+mod certified_transfers;
 mod decoder;
 mod followed_log;
 mod keyring;
@@ -61,6 +62,7 @@ pub(crate) use self::archiving::{ArchiveUpdate, ArchivedBlocks, Archiver, encode
 pub(crate) use self::ballot_editor::BallotEditor;
 use self::certified_heads::CertifiedHeads;
 pub(crate) use self::certified_heads::{CertifiedLog, GuardedHead};
+use self::certified_transfers::CertifiedTransfers;
 pub(crate) use self::decoder::DecodingLimit;
 pub(crate) use self::followed_log::FollowedLog;
 pub(crate) use self::keyring::KeyGuard;
@@ -113,6 +115,7 @@ pub struct Replica {
     /// At least one per charger in the directory.
     logs: Vec<Log>,
     certified_heads: CertifiedHeads,
+    certified_transfers: CertifiedTransfers,
     records: Records,
     archive: Archive,
     account_budget: AccountBudget,
@@ -139,6 +142,7 @@ impl Replica {
             store_cipher: StoreCipher::new(identity),
             logs: Vec::new(),
             certified_heads: CertifiedHeads::default(),
+            certified_transfers: CertifiedTransfers::default(),
             records: Records::default(),
             archive: Archive::new(data_disk),
             account_budget: AccountBudget::default(),
@@ -269,14 +273,17 @@ impl Replica {
     /// Returns what other logs ask of this node's charger, with the log of each, in the order of each log.
     /// Foreign transfers are left out.
     pub fn list_notices(&self) -> impl Iterator<Item = (ChargerId, &Notice)> {
-        ChargerId::enumerate(&self.logs).flat_map(|(id, Log { content, .. })| {
+        let held = ChargerId::enumerate(&self.logs).flat_map(|(id, Log { content, .. })| {
             content.get_notices().own.iter().chain(content.list_unchecked_transfers()).map(move |notice| (id, notice))
-        })
+        });
+        self.certified_transfers.merge_notices(held)
     }
 
     /// See [`Node::retain_notices`](crate::Node::retain_notices).
     pub(crate) fn retain_notices(&mut self, mut is_needed: impl FnMut(&LogState, ChargerId, &Notice) -> bool) {
         let Some(own_log) = self.own_log else { return };
+        let own_state = self.logs[own_log].expect_accounts().get_state();
+        self.certified_transfers.retain_notices(|id, notice| is_needed(own_state, id, notice));
         for id in self.list_log_ids() {
             if !self.logs[id].content.get_notices().own.is_empty() {
                 let mut notices = std::mem::take(self.logs[id].content.get_notices_mut());

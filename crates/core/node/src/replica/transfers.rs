@@ -1,14 +1,14 @@
 //! Finds transfers in their source's log, whatever state the node holds that log in.
 
 use cowbridge_ledger::Transfer;
-use cowbridge_protocol::{ChargerId, EntryId};
+use cowbridge_protocol::{ChargerId, EntryId, ListedKind};
 
 use super::{LogContent, Notice, NoticeKind, Notices, ValleyState};
 use crate::Replica;
 
 impl Replica {
     /// Returns the transfer out in the entry `source`, final or not, if that lies in its log's [prefix](super::LogPrefix).
-    pub(super) fn read_transfer(&self, EntryId { log, sequence }: EntryId) -> Option<Transfer> {
+    pub(crate) fn read_transfer(&self, EntryId { log, sequence }: EntryId) -> Option<Transfer> {
         let content = &self.logs.get(log.to_index())?.content;
         let entry = (sequence < content.get_prefix().get_length()).then(|| self.read_entry(log, sequence))??;
         match content {
@@ -18,6 +18,9 @@ impl Replica {
     }
 
     pub(super) fn read_final_transfer(&self, source: EntryId) -> Option<Transfer> {
+        if let Some(transfer) = self.certified_transfers.find_transfer(source) {
+            return Some(transfer);
+        }
         let log = self.logs.get(source.log.to_index()).filter(|log| source.sequence < log.get_finalized())?;
         // A notice spares reading the entry, which may be archived.
         let notices = log.content.list_all_notices().filter(|notice| notice.sequence == source.sequence);
@@ -28,7 +31,13 @@ impl Replica {
     pub(super) fn has_final_transfer_source(&self, source: EntryId, destination: ChargerId) -> bool {
         let get_length =
             if Some(destination) == self.own_log { Self::get_final_length } else { Self::get_processed_length };
-        source.sequence < get_length(self, source.log)
+        let is_known =
+            source.sequence < get_length(self, source.log) || self.certified_transfers.find_transfer(source).is_some();
+        if !is_known && source.sequence < ListedKind::Transfer.find_window_start(self.get_certified_length(source.log))
+        {
+            self.request_earlier_transfers(source.log);
+        }
+        is_known
     }
 
     /// Returns the amount of the final transfer in the entry `source`, once the rows of that log count it.

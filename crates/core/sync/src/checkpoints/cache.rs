@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use cowbridge_protocol::{
-    Certificate, ChargerId, CheckpointRank, Directory, Hash, ValleyIndex, VerifyError, WireCertificate,
+    Certificate, ChargerId, CheckpointRank, DecodeError, Directory, Hash, ValleyIndex, VerifyError, WireCertificate,
 };
 
-use super::{CheckpointId, CheckpointSubject, CheckpointUpdate};
+use super::{CheckpointId, CheckpointSubject, CheckpointUpdate, HeldTransfers, TransferUpdate};
 use crate::Salt;
 
 /// Per valley. It is twice what rural traffic has in flight.
@@ -28,6 +28,7 @@ pub struct ValleyCheckpoints {
     certificate: Option<Certificate>,
     /// In ascending order of round. Each outranks `certificate`.
     proposals: Vec<Certificate>,
+    pub transfers: HeldTransfers,
 }
 
 /// A verified update, merged with the held copy of its checkpoint.
@@ -44,6 +45,16 @@ impl ValleyCheckpoints {
 
     pub fn get_rank(&self) -> CheckpointRank {
         self.certificate.as_ref().map(|held| held.get_checkpoint().compute_rank()).unwrap_or_default()
+    }
+
+    /// See [`CheckpointPosition::transfer_lag`](super::CheckpointPosition::transfer_lag).
+    pub fn get_transfer_lag(&self) -> Option<u64> {
+        self.transfers.count_lag_entries(self.certificate.as_ref()?.get_checkpoint())
+    }
+
+    /// Returns whether the certificate commits to a transfer list that the party lacks.
+    pub fn lacks_transfer_list(&self) -> bool {
+        self.certificate.as_ref().is_some_and(|certificate| self.transfers.lacks_list(certificate.get_checkpoint()))
     }
 
     pub fn list_proposals(&self) -> &[Certificate] {
@@ -111,7 +122,8 @@ pub struct CheckpointCache {
 
 impl CheckpointCache {
     pub fn get_valley(&self, valley: ValleyIndex) -> &ValleyCheckpoints {
-        static EMPTY: ValleyCheckpoints = ValleyCheckpoints { certificate: None, proposals: Vec::new() };
+        static EMPTY: ValleyCheckpoints =
+            ValleyCheckpoints { certificate: None, proposals: Vec::new(), transfers: HeldTransfers::EMPTY };
         self.valleys.get(&valley).unwrap_or(&EMPTY)
     }
 
@@ -121,6 +133,20 @@ impl CheckpointCache {
 
     pub fn list_valleys(&self) -> impl Iterator<Item = (ValleyIndex, &ValleyCheckpoints)> {
         self.valleys.iter().map(|(&valley, checkpoints)| (valley, checkpoints))
+    }
+
+    /// Takes `update` if it completes the list of its valley's certificate.
+    pub fn receive_transfer_update(
+        &mut self,
+        update: &TransferUpdate,
+        directory: &Directory,
+    ) -> Result<(), DecodeError> {
+        match directory.get_valleys().find_valley(update.log).and_then(|valley| self.valleys.get_mut(&valley)) {
+            Some(ValleyCheckpoints { certificate: Some(certificate), transfers, .. }) => {
+                transfers.receive_update(update, certificate.get_checkpoint(), directory)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns `update` with its checkpoint, or `None` if it refers to one that has been dropped since the position.

@@ -7,6 +7,7 @@
 mod cache;
 mod positions;
 mod queue;
+mod transfers;
 
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use self::cache::{CheckpointCache, ReceivedCheckpoint, ValleyCheckpoints};
 pub use self::positions::{CheckpointId, CheckpointPosition, HeldCheckpoint};
 pub use self::queue::CheckpointQueue;
+pub use self::transfers::{HeldTransfers, TransferUpdate};
 
 /// Signatures of one checkpoint that the receiver lacks.
 #[derive(Clone, Debug, Deserialize, Serialize)]

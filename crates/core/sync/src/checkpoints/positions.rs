@@ -62,6 +62,8 @@ pub struct CheckpointPosition {
     pub log: ChargerId,
     /// That of the party's certificate. `None` if it takes nothing, because its owner has refused the newest plan.
     pub rank: Option<CheckpointRank>,
+    /// By how many entries its transfer list is behind its certificate. `None` if it needs the whole list.
+    pub transfer_lag: Option<u64>,
     /// It takes proposals that it does not hold yet.
     pub collects_proposals: bool,
     /// It needs a whole quorum, so it takes more signatures than the planned threshold.

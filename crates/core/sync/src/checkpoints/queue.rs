@@ -1,8 +1,11 @@
 //! Sends a peer the checkpoints and signatures that it lacks.
 
-use cowbridge_protocol::{Certificate, ChargerId, Directory, WireCertificate};
+use cowbridge_protocol::{Certificate, ChargerId, Directory, TransferList, WireCertificate};
 
-use super::{CheckpointCache, CheckpointId, CheckpointPosition, CheckpointSubject, CheckpointUpdate, HeldCheckpoint};
+use super::{
+    CheckpointCache, CheckpointId, CheckpointPosition, CheckpointSubject, CheckpointUpdate, HeldCheckpoint,
+    TransferUpdate, ValleyCheckpoints,
+};
 use crate::{Message, Salt, Sender};
 
 struct QueuedCheckpoint {
@@ -14,9 +17,17 @@ struct QueuedCheckpoint {
     has_hashes: Option<bool>,
 }
 
+/// What the peer lacks of one valley.
+struct QueuedValley {
+    /// The certificate, if there is one, is the first.
+    checkpoints: Vec<QueuedCheckpoint>,
+    /// With any log of the valley, and the lag of the peer's list.
+    transfers: Option<(TransferList, ChargerId, Option<u64>)>,
+}
+
 /// What one end has yet to send in its turn, most urgent first.
 #[derive(Default)]
-pub struct CheckpointQueue(Vec<QueuedCheckpoint>);
+pub struct CheckpointQueue(Vec<QueuedValley>);
 
 /// Drops the signatures that the peer has, and those beyond the planned threshold unless it needs a whole quorum.
 fn select_signatures(
@@ -66,6 +77,61 @@ impl QueuedCheckpoint {
             has_hashes: held.map(|held| held.has_hashes),
         })
     }
+
+    /// Returns whether it has been sent. See [`CheckpointQueue::send_checkpoints`].
+    fn send_update(
+        &self,
+        sender: &mut Sender,
+        needs_entries: bool,
+        holds_entries: impl Fn(ChargerId, u32) -> bool,
+    ) -> bool {
+        let Self { certificate, is_whole, subject, has_hashes } = self;
+        let (mut heads, is_new_proposal) =
+            (certificate.get_checkpoint().heads.iter(), !is_whole && has_hashes.is_none());
+        if sender.count_remaining_bytes() < size_of_val(certificate.list_signatures())
+            || (needs_entries && is_new_proposal && !heads.all(|it| holds_entries(it.log, it.prefix.length)))
+        {
+            return false;
+        }
+        // A peer whose copy lacks the hashes may hold another branch.
+        let needs_hash = |log, length| *is_whole && !has_hashes.unwrap_or_else(|| holds_entries(log, length));
+        let WireCertificate { hashes, signatures, .. } = certificate.to_wire(needs_hash);
+        sender.send_message(&Message::Checkpoint(CheckpointUpdate {
+            subject: subject.clone(),
+            is_whole: *is_whole,
+            hashes,
+            signatures,
+        }))
+    }
+}
+
+impl QueuedValley {
+    fn new(held: &ValleyCheckpoints, position: &CheckpointPosition, directory: &Directory, salt: &Salt) -> Self {
+        let proposals = held.list_proposals().iter().map(|proposal| (proposal, false));
+        let items = held.get_certificate().map(|certificate| (certificate, true)).into_iter().chain(proposals);
+        let select_list = || {
+            let (list, rank, peer_rank) = (held.transfers.get_list()?, held.get_rank(), position.rank?);
+            let is_lacking = peer_rank < rank || (peer_rank == rank && position.transfer_lag != Some(0));
+            let lag_count = position
+                .transfer_lag
+                .map(|lag| lag.saturating_add(rank.entry_count.saturating_sub(peer_rank.entry_count)));
+            (is_lacking && held.get_transfer_lag() == Some(0)).then(|| (list.clone(), position.log, lag_count))
+        };
+        Self {
+            checkpoints: items.filter_map(|item| QueuedCheckpoint::new(item, position, directory, salt)).collect(),
+            transfers: select_list(),
+        }
+    }
+
+    /// The list follows its certificate.
+    fn send_transfers(&mut self, sender: &mut Sender) {
+        if self.checkpoints.first().is_none_or(|unsent| !unsent.is_whole) {
+            self.transfers.take_if(|(list, log, lag_count)| {
+                (lag_count.is_some() || list.as_bytes().len() <= sender.count_remaining_bytes())
+                    && sender.send_message(&Message::TransferUpdate(TransferUpdate::new(list, *log, *lag_count)))
+            });
+        }
+    }
 }
 
 impl CheckpointQueue {
@@ -74,15 +140,10 @@ impl CheckpointQueue {
         let mut positions = CheckpointPosition::index_by_valley(positions, directory.get_valleys());
         salt.derive_salt("checkpoints").rotate_items(&mut positions);
         positions.sort_by_key(|(_, position)| position.is_none_or(|position| !position.collects_proposals));
-        let mut queue = Vec::new();
-        for (held, position) in
-            positions.into_iter().filter_map(|(it, position)| Some((cache.get_valley(it), position?)))
-        {
-            let proposals = held.list_proposals().iter().map(|proposal| (proposal, false));
-            let items = held.get_certificate().map(|certificate| (certificate, true)).into_iter().chain(proposals);
-            queue.extend(items.filter_map(|item| QueuedCheckpoint::new(item, position, directory, salt)));
-        }
-        Self(queue)
+        let queue_valley = |(valley, position): (_, Option<_>)| {
+            Some(QueuedValley::new(cache.get_valley(valley), position?, directory, salt))
+        };
+        Self(positions.into_iter().filter_map(queue_valley).collect())
     }
 
     /// Sends what fits into `budget_bytes`. `holds_entries(log, length)` tells whether the peer can compute that hash
@@ -95,20 +156,10 @@ impl CheckpointQueue {
         holds_entries: impl Fn(ChargerId, u32) -> bool,
     ) {
         sender.limit_bytes(budget_bytes, |sender| {
-            self.0.retain(|QueuedCheckpoint { certificate, is_whole, subject, has_hashes }| {
-                let mut heads = certificate.get_checkpoint().heads.iter();
-                let is_new_proposal = !is_whole && has_hashes.is_none();
-                if sender.count_remaining_bytes() < size_of_val(certificate.list_signatures())
-                    || (needs_entries && is_new_proposal && !heads.all(|it| holds_entries(it.log, it.prefix.length)))
-                {
-                    return true;
-                }
-                // A peer whose copy lacks the hashes may hold another branch.
-                let needs_hash = |log, length| *is_whole && !has_hashes.unwrap_or_else(|| holds_entries(log, length));
-                let WireCertificate { hashes, signatures, .. } = certificate.to_wire(needs_hash);
-                let update = CheckpointUpdate { subject: subject.clone(), is_whole: *is_whole, hashes, signatures };
-                !sender.send_message(&Message::Checkpoint(update))
-            })
+            for valley in &mut self.0 {
+                valley.checkpoints.retain(|checkpoint| !checkpoint.send_update(sender, needs_entries, &holds_entries));
+                valley.send_transfers(sender);
+            }
         });
     }
 }

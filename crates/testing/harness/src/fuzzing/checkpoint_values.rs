@@ -7,6 +7,7 @@ use cowbridge_fba::PlanId;
 use cowbridge_protocol::{Certificate, ChargerId, CheckpointRank, Claim, Commitment, CommitmentTag, WireCertificate};
 use cowbridge_sync::{
     CheckpointId, CheckpointPosition, CheckpointSubject, CheckpointUpdate, HeldCheckpoint, Message, Salt,
+    TransferUpdate,
 };
 
 use super::values::{generate_bytes, generate_list, generate_number};
@@ -38,6 +39,14 @@ pub fn generate_certificate(
 
 pub fn generate_update(input: &mut Unstructured, certificate: WireCertificate) -> Result<Message> {
     let WireCertificate { checkpoint, mut hashes, mut signatures } = certificate;
+    if input.ratio(1, 8)? {
+        let (log, entry_count) = (checkpoint.heads[0].log, checkpoint.compute_rank().entry_count);
+        return Ok(Message::TransferUpdate(TransferUpdate {
+            log,
+            entry_count,
+            items: generate_bytes(input)?.to_vec(),
+        }));
+    }
     let id = CheckpointId { round: checkpoint.round, proposer: checkpoint.proposer, fingerprint: input.arbitrary()? };
     let mut subject = CheckpointSubject::New(checkpoint);
     match input.int_in_range(0..=7)? {
@@ -60,6 +69,7 @@ pub fn generate_positions(input: &mut Unstructured, certificate: WireCertificate
         Ok(CheckpointPosition {
             log: ChargerId(generate_number(input)?),
             rank: (!input.ratio(1, 8)?).then_some(rank),
+            transfer_lag: input.arbitrary()?,
             collects_proposals: input.arbitrary()?,
             needs_quorum: input.arbitrary()?,
             held: held[..input.int_in_range(0..=held.len())?].to_vec(),

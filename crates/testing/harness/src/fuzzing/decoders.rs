@@ -3,8 +3,9 @@
 use cowbridge_ledger::{Authorizations, Chain, Citations, LogState};
 use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{
-    Certificate, ChargerId, Entry, Evidence, Genesis, LedgerFormat, LedgerKey, PrivateRecord, Proof, PublicRecord,
-    SegmentReader, SegmentWriter, Side, Statement, StatementDecoder, StatementEncoder, TopUpRequest, WalletUpdate,
+    Certificate, ChargerId, Claim, Entry, Evidence, Genesis, LedgerFormat, LedgerKey, PrivateRecord, Proof,
+    PublicRecord, SegmentReader, SegmentWriter, Side, Statement, StatementDecoder, StatementEncoder, TopUpRequest,
+    TransferList, WalletUpdate, decode_listed_items,
 };
 use cowbridge_storage::frames::read_frames;
 use cowbridge_sync::{CheckpointCache, DEFAULT_WINDOW_BYTES, KeyPageCache, KeyPosition, Link, Message, Salt, Summary};
@@ -99,6 +100,13 @@ pub fn fuzz_message(bytes: &[u8]) {
             }
             Ok(Message::CheckpointPositions(positions)) => {
                 positions.iter().flat_map(|position| &position.held).for_each(|held| _ = held.list_signers())
+            }
+            Ok(Message::TransferUpdate(update)) => {
+                let claims = [(ChargerId(0), Claim { length: update.entry_count as u32, hash: [0; _] })];
+                let checkpoint = founding.draft_certificate(Default::default(), ChargerId(0), &claims).checkpoint;
+                let items = decode_listed_items(&update.items).unwrap_or_default();
+                let list = TransferList::from_items(checkpoint, items.clone(), founding.get_directory());
+                assert!(list.iter().flat_map(TransferList::list_items).all(|item| items.contains(&item)));
             }
             Ok(Message::Checkpoint(update)) => {
                 let (cache, directory) = (CheckpointCache::default(), founding.get_directory());

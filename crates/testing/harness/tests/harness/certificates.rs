@@ -299,6 +299,23 @@ fn held_branch_that_conflicts_with_a_certified_head_is_replaced() {
     }
 }
 
+/// It takes more lying signers than the threshold tolerates.
+#[test]
+fn conflicting_certificate_reverses_no_finality() {
+    let (mut cooperative, first) = (create_cooperative(), create_branch(ORIGIN, 40));
+    let mut second = first.fork_at(30);
+    second.append_filler(20, 1);
+    deliver_entries(&mut cooperative, DISTANT, &first);
+    deliver_entries(&mut cooperative, ChargerId(9), &second);
+    for claim in [first.get_claim(40), second.get_claim(40), second.get_claim(50)] {
+        deliver_certificate(&mut cooperative, DISTANT, certify_claims(&[(ORIGIN, claim)]));
+        cooperative.gossip_among(&[DISTANT, ChargerId(9)]);
+        cooperative.machines[DISTANT].restart(0);
+        let replica = cooperative.machines[DISTANT].get_node().get_replica();
+        assert_eq!(replica.get_processed_claim(ORIGIN), Some(first.get_claim(40)), "length={}", claim.length);
+    }
+}
+
 #[test]
 fn without_one_exchange_a_whole_quorum_certifies() {
     let (mut cooperative, chargers) = (create_cooperative(), list_chargers(0..13));

@@ -9,6 +9,7 @@ mod batched_verification;
 mod blocked_logs;
 mod catch_up;
 mod certificates;
+mod certified_transfers;
 mod charger_indexes;
 mod compaction;
 mod credit;

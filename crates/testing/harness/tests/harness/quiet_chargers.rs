@@ -123,11 +123,11 @@ fn statements_of_a_valley_wait_until_the_charger_can_verify_them() {
     let mut case_count = 0;
     sweep_first_windows(|cooperative, window_bytes| {
         let summary = read_quiet_summary(cooperative);
-        // The window has ended within valley 0. What no block could use may hold a statement, but no quorum's.
+        // The window has ended within valley 0. What no block could use may hold some of the four statements.
         if summary.get_log(ChargerId(0)).end > 0 && summary.get_log(ChargerId(2)).end == 0 {
             let held =
                 summary.statements.iter().filter(|position| position.signer < ChargerId(4) && position.counter > 0);
-            assert!(held.count() < 3, "window_bytes={window_bytes}");
+            assert!(held.count() < 4, "window_bytes={window_bytes}");
             case_count += 1;
         }
     });

@@ -27,7 +27,14 @@ pub(super) fn is_update(message: &Message) -> bool {
     use Message::*;
     matches!(
         message,
-        Evidence(..) | Statement(_) | Records(_) | Segments(_) | Branches(_) | ReleasePiece(_) | Checkpoint(_)
+        Evidence(..)
+            | Statement(_)
+            | Records(_)
+            | Segments(_)
+            | Branches(_)
+            | ReleasePiece(_)
+            | Checkpoint(_)
+            | TransferUpdate(_)
     )
 }
 

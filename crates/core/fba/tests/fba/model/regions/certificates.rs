@@ -87,8 +87,33 @@ impl RegionModel {
             Some(Defect::UnguardedNextPlan) => prefix.next_plan = PlanId::Founding,
             _ => {}
         }
-        let final_plan = self.describe_prefix(state, log, state.logs[log][node].final_head).next_plan;
-        prefix.can_extend(plan, head.get_length(), final_plan)
+        // The guard has one plan per valley.
+        let logs = &self.cooperative.logs;
+        let has_started = |other: usize| {
+            state.logs[other][node].final_head != Head::EMPTY || state.certifications[other].head != Head::EMPTY
+        };
+        let neighbours = (0..logs.len())
+            .filter(|&other| other == log || (logs[other].plans == logs[log].plans && has_started(other)));
+        let list_next_plans = |other: usize| {
+            let final_plan = self.describe_prefix(state, other, state.logs[other][node].final_head).next_plan;
+            [final_plan, if other == log { prefix } else { state.certifications[other].prefix }.next_plan]
+        };
+        prefix.can_extend(plan, head.get_length(), neighbours.flat_map(list_next_plans).max().unwrap())
+    }
+
+    /// Lists the states after the certifying node has left the branch of a tentative claim for the certified one.
+    pub(super) fn list_switched_states(&self, state: &State) -> Vec<State> {
+        let switch_branch = |(node, log): (usize, usize)| {
+            let (mut position, head) = (state.logs[log][node], state.certifications[log].head);
+            for side in
+                Side::TENTATIVE.into_iter().filter(|&side| state.logs[log][node].get_claim(side).conflicts_with(head))
+            {
+                position.is_stopped = true;
+                position.is_lost[side as usize] = true;
+            }
+            (position != state.logs[log][node]).then(|| state.with_change(|state| state.logs[log][node] = position))
+        };
+        iproduct!(self.cooperative.certifying_node, 0..state.certifications.len()).filter_map(switch_branch).collect()
     }
 
     /// Lists the states after the certifying node has taken a certificate.

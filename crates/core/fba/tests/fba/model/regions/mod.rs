@@ -124,7 +124,7 @@ pub enum Defect {
     LoweredThreshold(&'static [Rule], Side),
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct PlanSpec {
     pub set: QuorumSet,
     pub has_echo_rule: bool,

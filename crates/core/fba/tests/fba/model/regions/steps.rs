@@ -217,7 +217,7 @@ impl RegionModel {
             .map(|(log, node, side)| state.with_change(|state| state.logs[log][node].is_lost[side as usize] = false))
     }
 
-    /// Lists the states after a node has learned of a stop, a seal or a closure, or has lost its data.
+    /// Lists the states after a node has learned of a stop, a seal, a closure or a certified branch, or has lost its data.
     pub(super) fn list_fault_states(&self, state: &State) -> Vec<State> {
         let mut states = Vec::new();
         for node in 0..self.cooperative.honest_count {
@@ -243,6 +243,7 @@ impl RegionModel {
             states.extend(self.start_from_snapshot(&emptied_state, node).filter(|_| self.holds_entries(node)));
             states.push(emptied_state);
         }
+        states.extend(self.list_switched_states(state));
         states.retain(|other| other != state);
         states
     }
