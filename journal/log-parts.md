@@ -1,6 +1,6 @@
 # A log's entries, accounts and votes
 
-**Decision.** `Log` has three parts. `LogEntries` has bytes and hashes, `LogVotes` the ballot, and `LogAccounts` all that decryption yields. A valley that is not applied will have the first two without the third.
+**Decision.** [Valley states](valley-states.md) has since built on this. `Log` has three parts. `LogEntries` has bytes and hashes, `LogVotes` the ballot, and `LogAccounts` all that decryption yields. A valley that is not applied will have the first two without the third.
 
 **Problem.** `Log` had ten fields that ten files used directly. `held` had to follow the chain, and the lookahead the checked state, by convention. The replica and the store imported each other through the key guard and the identity.
 

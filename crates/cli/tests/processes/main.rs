@@ -14,4 +14,5 @@ mod sales;
 mod stations;
 mod updates;
 mod validators;
+mod valley_states;
 mod wallet;
