@@ -22,6 +22,9 @@ const MIN_JOURNAL_BYTES: u64 = 256 * 1_024;
 const MAX_JOURNAL_BYTES: u64 = 28_000_000;
 /// Final blocks are archived this many times from one snapshot to the next.
 const ARCHIVINGS_PER_SNAPSHOT: u64 = 4;
+/// A charger also archives them after this much journal, because their hashes take five times that in memory. The
+/// simulator, whose nodes share the hashes, defers no compaction and is exempt.
+const MAX_ARCHIVING_INTERVAL_BYTES: u64 = 1_500_000;
 
 /// Returns the size of the journal, without its unreplicated entries, at which the next snapshot is due.
 pub fn compute_max_journal_bytes(snapshot_bytes: u64) -> u64 {
@@ -109,8 +112,10 @@ impl Compactor<'_> {
         // compaction in progress, whose frames may predate the change.
         let is_forced = std::mem::take(&mut journal.is_snapshot_due) || has_evicted;
         let is_snapshot = is_forced || is_journal_full || journal.is_snapshot_outdated(self.replica);
-        let is_due = is_snapshot
-            || journal.journal_bytes >= journal.archiving_offset + max_journal_bytes / ARCHIVINGS_PER_SNAPSHOT;
+        let max_interval_bytes =
+            if self.store.is_compaction_deferred { MAX_ARCHIVING_INTERVAL_BYTES } else { u64::MAX };
+        let interval_bytes = (max_journal_bytes / ARCHIVINGS_PER_SNAPSHOT).min(max_interval_bytes);
+        let is_due = is_snapshot || journal.journal_bytes >= journal.archiving_offset + interval_bytes;
         if is_forced || is_due && journal.compaction.is_none() {
             journal.compaction = Some(Compaction::ArchiveBlocks { first_log: ChargerId(0), is_snapshot });
         }
