@@ -27,6 +27,7 @@ const MESSAGES = {
   TooManyStops: "You cannot plan more stops. Cancel one first.",
   ReserveUnavailable:
     "The office has sent nothing. Your credit may still be on its way to it, or this charger takes no more credit.",
+  UnavailableCharger: "This charger is closed on that date. Choose another date or charger.",
   UnusableCharger: "This charger is out of use. Choose another one.",
   CameraUnavailable: "The camera is not available. Allow it in your browser's settings, or continue without it.",
   StopRefused:

@@ -181,3 +181,18 @@ test("a cancelled stop says what becomes of its credit", async ({ driver }) => {
   await driver.tapControl("Cancel this stop");
   await driver.expectText(/Mountain Inn is cancelled\s*No credit had been sent/);
 });
+
+test("no stop is planned at a charger that is closed, and the app says why", async ({ cooperative, driver }) => {
+  const timeMs = await driver.page.evaluate(() => Date.now());
+  const formatDate = (dayCount: number) => new Date(timeMs + dayCount * 86_400_000).toISOString().slice(0, 10);
+  await driver.planStop("Sawmill", 10, 9);
+  await cooperative.runOffice("outage", "declare", "Sawmill", `--from=${formatDate(7)}`, `--to=${formatDate(40)}`);
+  await driver.restartApp();
+  await driver.openRoute("/");
+  await driver.expectText(/Sawmill is closed from .* to /);
+  await expectCards(driver, /This charger is closed from .*No credit can be sent there/);
+  await driver.openRoute("/plan", { charger: "Sawmill" });
+  await driver.page.getByLabel("When?").fill(formatDate(11));
+  await driver.tapControl("Plan this stop");
+  await driver.expectText("This charger is closed on that date");
+});

@@ -21,6 +21,7 @@ import type { UnansweredPayment } from "../types";
 import { useAction } from "./action";
 import { BackupButton } from "./backup";
 import { Notice } from "./layout";
+import { OutageNotices } from "./outages";
 import { OtherPhonesNotice, RecoveryCodeNotice, RecoveryHint, ReplacementNotice } from "./recovery";
 
 export function OfficeContact(): VNode | null {
@@ -120,6 +121,7 @@ export function UrgentNotices(): VNode {
       <UnconfirmedPayments />
       <UnseenPayments />
       <UnansweredOrdersNotice />
+      <OutageNotices chargers={[...wallet.value!.usualChargers, ...wallet.value!.available.map((it) => it.charger)]} />
       <ArrivalNotice />
       <RecoveryCodeNotice />
     </>

@@ -9,6 +9,7 @@ import { AmountField } from "../components/amount";
 import { ChargerSearch } from "../components/chargers";
 import { EmptyState, LinkRow, Notice, Screen } from "../components/layout";
 import { UnansweredOrdersNotice } from "../components/notices";
+import { describeOutage, OutageNotices } from "../components/outages";
 import { formatDay, formatEnergy, formatTime, joinDetails } from "../format";
 import { hasUnsentTripNeeds, sendReserveInBackground, sendTripNeedsInBackground } from "../office";
 import { buildHref, replaceRoute, route } from "../router";
@@ -91,6 +92,15 @@ function OutlookNotice({ plan }: { plan: TripPlan }): VNode {
           {wallet.value!.debts.some((debt) => debt.charger === plan.charger)
             ? "The advance that you took there must be repaid first."
             : "This charger takes no more of your credit. Plan a stop at another one."}
+        </Notice>
+      );
+    case "unavailable":
+      return (
+        <Notice
+          kind="warning"
+          title={`This charger ${describeOutage(outlook.cause, outlook.start_time, outlook.end_time)}`}
+        >
+          No credit can be sent there for this stop now. Plan a stop at another one.
         </Notice>
       );
     case "contested":
@@ -199,6 +209,7 @@ function PlanForm({ charger }: { charger: Charger }): VNode {
   });
   return (
     <Screen title={`Stop at ${charger.name}`} backHref="#/plan">
+      <OutageNotices chargers={[charger.id]} />
       <form onSubmit={plan.start}>
         <AmountField label="How much will you need?" kwh={kwh} />
         <label class="card padded">

@@ -18,7 +18,15 @@ export type Relocation = { source: ChargerId,
  */
 unconfirmedWh: number, charger: ChargerId, amountWh: number, arrivalTime: number, };
 
-export type Outlook = { "outlook": "funded" } | { "outlook": "expected", arrival_time: number, } | { "outlook": "late", arrival_time: number, } | { "outlook": "unfunded", shortfall_wh: number, } | { "outlook": "blocked" } | { "outlook": "contested" } | { "outlook": "at_office" };
+export type OutageCause = "declared" | "silent" | "no_connector";
+
+export type Outage = { charger: ChargerId, cause: OutageCause, startTime: number, endTime: number | null,
+/**
+ * When its credit moves to other chargers; `null` if it stays.
+ */
+recallTime: number | null, };
+
+export type Outlook = { "outlook": "funded" } | { "outlook": "expected", arrival_time: number, } | { "outlook": "late", arrival_time: number, } | { "outlook": "unfunded", shortfall_wh: number, } | { "outlook": "blocked" } | { "outlook": "contested" } | { "outlook": "at_office" } | { "outlook": "unavailable", cause: OutageCause, start_time: number, end_time: number | null, };
 
 export type TripPlan = { charger: ChargerId, amountWh: number, stopTime: number | null, outlook: Outlook, readyWh: number, inTransitWh: number, reserveWh: number, unsentWh: number, unconfirmedWh: number, sendDeadline: number | null, requiredSource: ChargerId | null, };
 
@@ -70,7 +78,11 @@ reserveMinimumWh: number | null, stranded: Array<Credit>, debts: Array<Credit>, 
 /**
  * Charger, Wh and expiry time of the credit that `plans` can get only from a top-up.
  */
-tripNeeds: Array<[ChargerId, number, number]>, maxPlanDays: number, usualChargers: Array<ChargerId>, relocations: Array<Relocation>,
+tripNeeds: Array<[ChargerId, number, number]>, maxPlanDays: number,
+/**
+ * Those that have not ended.
+ */
+outages: Array<Outage>, usualChargers: Array<ChargerId>, relocations: Array<Relocation>,
 /**
  * In transit to former usual chargers. It is relocated once a charger has reported its arrival.
  */

@@ -25,6 +25,14 @@ pub fn parse_time(text: &str) -> anyhow::Result<i64> {
     Ok(timestamp.ok().context("expected a date such as 2027-03-14 or 2027-03-14T16:30")?.as_second())
 }
 
+/// Like [`parse_time`], but a date without a time stands for the end of that day.
+pub fn parse_end_time(text: &str) -> anyhow::Result<i64> {
+    match text.parse::<jiff::civil::Date>() {
+        Ok(date) if !text.contains(['T', 't', ' ']) => parse_time(&date.tomorrow()?.to_string()),
+        _ => parse_time(text),
+    }
+}
+
 /// Formats Unix seconds as local time.
 pub fn format_time(time: i64) -> String {
     let format = |timestamp: Timestamp| timestamp.to_zoned(TimeZone::system()).strftime("%F %R %Z").to_string();
@@ -45,4 +53,9 @@ pub fn format_clock_offset(offset_minutes: i32) -> String {
 pub fn parse_day_count(text: &str) -> Result<f64, String> {
     let day_count = text.parse().ok().filter(|count: &f64| count.is_finite() && *count > 0.0);
     day_count.ok_or_else(|| "expected a positive number of days, such as 3 or 0.5".into())
+}
+
+pub fn parse_percent(text: &str) -> Result<f64, String> {
+    let percent = text.trim_end_matches('%').parse().ok().filter(|percent| (0.0..=100.0).contains(percent));
+    percent.ok_or_else(|| "expected a number from 0 to 100, such as 99 or 99.5".into())
 }

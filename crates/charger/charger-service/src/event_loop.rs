@@ -62,9 +62,12 @@ impl EventLoop {
             let first_command = self.commands.recv_timeout(timeout).ok();
             let commands = Vec::from_iter(first_command.into_iter().chain(self.commands.try_iter()));
             let has_new_contact = commands.iter().any(|command| matches!(command, Command::Accept { .. }));
-            let fault_count = stations.filter(|_| has_new_contact).map(|stations| stations.get_status().count_faults());
+            let station_status = stations.filter(|_| has_new_contact).map(|stations| stations.get_status());
             let (mut charger, time) = (charger.lock(), clock());
-            fault_count.into_iter().for_each(|count| charger.set_station_fault_count(count));
+            if let Some(status) = station_status {
+                charger.set_station_fault_count(status.count_faults());
+                charger.set_connector_outage(!status.has_working_connector());
+            }
             commands.into_iter().for_each(|command| self.handle_command(&mut charger, command, time));
             if Instant::now() >= scrub_deadline {
                 charger.handle_input(Input::ScrubDue);

@@ -54,11 +54,14 @@ impl Charger {
         let filter = OrderFilter { is_purchase, minute };
         self.execute_requests(filter, time);
         self.collect_repayments(filter, time);
-        self.execute_recalls(filter, time);
+        if !self.defers_recalls(time) {
+            self.execute_recalls(if self.is_recalling_credit(time) { OrderFilter::PURCHASE } else { filter }, time);
+        }
         self.bind_forgiven_accounts(time);
         let deposits = if self.find_outage().is_none() { self.draft_collections(filter) } else { Vec::new() };
         self.write_closes(deposits, time);
         self.switch_plan(time);
+        self.end_silence(time);
         // Others relay this charger's sealed key until they see the selection.
         if self.node.is_in_good_standing(self.id)
             && let Err(error) = self.node.select_write_key(time)

@@ -26,6 +26,7 @@ pub(crate) struct Health {
     /// The latest since the start, oldest first.
     visitors: VecDeque<Visitor>,
     station_fault_count: u32,
+    lacks_working_connector: bool,
     resources: ResourceMonitor,
 }
 
@@ -61,6 +62,11 @@ impl Charger {
     /// The next contact includes `count` in the charger's report.
     pub fn set_station_fault_count(&mut self, count: u32) {
         self.health.station_fault_count = count;
+    }
+
+    /// The next contact includes this in the charger's report. The office then places no credit here.
+    pub fn set_connector_outage(&mut self, lacks_working_connector: bool) {
+        self.health.lacks_working_connector = lacks_working_connector;
     }
 
     /// The next contact includes the free space for the data directory in the charger's report.
@@ -111,11 +117,14 @@ impl Charger {
         let has_changed = is_reliable && estimate.abs_diff(reported) > CLOCK_TOLERANCE_MINUTES;
         let Release { software_version, format } = self.node.get_replica().get_directory().get_release();
         let resources = self.measure_resources(time);
+        let has_flag = self.health.lacks_working_connector
+            && self.node.get_replica().get_directory().can_write_format(LedgerFormat::VERSION_4);
         self.node.set_report(ChargerReport {
             software_version,
             format,
             clock_offset_minutes: if has_changed { estimate } else { reported },
-            station_fault_count: self.health.station_fault_count,
+            station_fault_count: self.health.station_fault_count
+                | if has_flag { ChargerReport::NO_CONNECTOR_FLAG } else { 0 },
             resources,
         });
     }

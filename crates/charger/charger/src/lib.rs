@@ -12,6 +12,7 @@ mod deferred;
 mod draft;
 mod health;
 mod machine;
+mod outage;
 mod report;
 mod resources;
 mod sale;

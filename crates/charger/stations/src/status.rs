@@ -103,6 +103,11 @@ impl Status {
         self.stations.iter().flat_map(|station| &station.connectors).any(|connector| connector.is_available)
     }
 
+    /// Returns whether any connector is in service, busy or not.
+    pub fn has_working_connector(&self) -> bool {
+        self.stations.iter().flat_map(|station| &station.connectors).any(|it| it.state < ConnectorState::Unavailable)
+    }
+
     /// Counts the connectors that are out of service, the stations with a wrong clock, and the recent sessions in which a
     /// station misbehaved. A session that only never started or paused is no fault: its car may have left, or be full.
     pub fn count_faults(&self) -> u32 {

@@ -173,7 +173,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 fn create_setup(replay: &ReplayArguments) -> anyhow::Result<(Scenario, Setup)> {
     let (scenario, quorum_sets) = replay.prepare_replay()?;
-    let mut setup = Setup::new(&scenario, quorum_sets, replay.seed, replay.get_allowance())?;
+    let mut setup = Setup::new(&scenario, quorum_sets, replay.seed, replay.plan_allowance(&scenario)?)?;
     setup.office_commands = replay.read_office_commands(&scenario)?;
     setup.added_faults = replay.office.list_restores();
     setup.voting_rules = replay.voting.get_rules();

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::ensure;
-use cowbridge_protocol::Publication;
+use anyhow::{Context, ensure};
+use cowbridge_protocol::{ChargerId, Publication};
 use cowbridge_scenario::{DAY_S, Fault, FaultKind, Scenario};
 use cowbridge_slices::read_slices;
 use cowbridge_testbed::{OfficeCommand, OfficeCommandKind};
@@ -23,6 +23,10 @@ pub struct OfficeEventArguments {
     /// The day on which the office enrols a further charger, which no phone visits; repeatable
     #[arg(long, value_name = "DAY", value_parser = parse_days)]
     enroll_day: Vec<Days>,
+    /// An outage that the office declares at the start, such as C0007:20:60 from day 20 until day 60; repeatable. A
+    /// `pause` in faults.csv switches the charger off
+    #[arg(long, value_name = "CHARGER:DAY:DAY", value_parser = parse_outage)]
+    outage: Vec<(String, Days, Days)>,
     /// The day on which the office is restored on a new computer, without a mirror; repeatable
     #[arg(long, value_name = "DAY", value_parser = parse_days)]
     restore_day: Vec<Days>,
@@ -52,6 +56,16 @@ impl Days {
 fn parse_days(text: &str) -> Result<Days, String> {
     let day_count = text.parse().ok().filter(|day_count| (0.0..=u16::MAX.into()).contains(day_count));
     day_count.map(Days).ok_or_else(|| format!("expected a number of days from 0 to {}", u16::MAX))
+}
+
+fn parse_outage(text: &str) -> Result<(String, Days, Days), String> {
+    let [end_day, start_day, charger] = Vec::from_iter(text.rsplitn(3, ':'))[..] else {
+        return Err("expected a charger, a first day and an end, such as C0007:20:60".into());
+    };
+    let (start_day, end_day) = (parse_days(start_day)?, parse_days(end_day)?);
+    (start_day.0 < end_day.0)
+        .then(|| (charger.into(), start_day, end_day))
+        .ok_or("the end must follow the start".into())
 }
 
 impl OfficeEventArguments {
@@ -91,6 +105,13 @@ impl OfficeEventArguments {
         commands.extend(self.close_day.iter().map(|day| (day, OfficeCommandKind::ForceClosure)));
         let enrolment = OfficeCommandKind::EnrollCharger { valley: scenario.chargers[0].valley.clone() };
         commands.extend(self.enroll_day.iter().map(|day| (day, enrolment.clone())));
+        for (name, start_day, end_day) in &self.outage {
+            let index = scenario.chargers.iter().position(|charger| charger.id == *name);
+            let charger =
+                ChargerId::from_index(index.with_context(|| format!("--outage names the unknown charger {name:?}"))?);
+            let times = start_day.to_seconds()..end_day.to_seconds();
+            commands.push((&Days(0.0), OfficeCommandKind::DeclareOutage { charger, times }));
+        }
         let release = self.release_bytes.map(|byte_count| OfficeCommandKind::PublishRelease { byte_count });
         commands.extend(release_day.iter().zip(release));
         Ok(commands.into_iter().map(|(day, kind)| OfficeCommand { time: day.to_seconds(), kind }).collect())

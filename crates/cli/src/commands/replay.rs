@@ -8,7 +8,7 @@ use cowbridge_audit::{Report, RunKind, RunOrigin, RunRecord, write_report};
 use cowbridge_office::DEFAULT_DRIVER_LIMIT_WH;
 use cowbridge_scenario::Scenario;
 use cowbridge_slices::{QuorumPlan, TrafficHistory, plan_default, read_slices, write_slices, write_valley_sets};
-use cowbridge_testbed::{AllowanceOptions, OfficeCommand, OfficeCommandKind};
+use cowbridge_testbed::{AllowanceOptions, OfficeCommand, OfficeCommandKind, find_allowance_plan};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use super::office_events::OfficeEventArguments;
@@ -37,6 +37,9 @@ pub struct ReplayArguments {
     /// Rescue allowance as `office allowance plan` signs it: the largest possible loss, in days of the sales in history.csv
     #[arg(long, value_name = "N", value_parser = crate::units::parse_day_count, conflicts_with = "allowance_wh")]
     pub allowance_days: Option<f64>,
+    /// In place of --allowance-days: the smallest such allowance that is expected to serve this share of the demand
+    #[arg(long, value_name = "PERCENT", value_parser = crate::units::parse_percent, conflicts_with_all = ["allowance_wh", "allowance_days"])]
+    pub allowance_served_percent: Option<f64>,
     /// The most that one driver may owe under the rescue allowance
     #[arg(long, value_name = "WH", default_value_t = DEFAULT_DRIVER_LIMIT_WH)]
     pub driver_limit_wh: u32,
@@ -51,13 +54,19 @@ pub struct ReplayArguments {
 }
 
 impl ReplayArguments {
-    pub fn get_allowance(&self) -> AllowanceOptions {
-        AllowanceOptions {
-            cap_wh: self.allowance_wh,
-            day_count: self.allowance_days,
-            driver_limit_wh: self.driver_limit_wh,
-            reserve_percent: self.reserve_percent,
+    pub fn plan_allowance(&self, scenario: &Scenario) -> anyhow::Result<AllowanceOptions> {
+        let mut day_count = self.allowance_days;
+        if let Some(percent) = self.allowance_served_percent {
+            let plan = find_allowance_plan(scenario, percent / 100.0, self.driver_limit_wh)?;
+            eprintln!(
+                "Allowance: {} days of sales, expected to serve {:.1}%",
+                plan.day_count,
+                100.0 * plan.served_share
+            );
+            day_count = Some(plan.day_count);
         }
+        let Self { allowance_wh: cap_wh, driver_limit_wh, reserve_percent, .. } = *self;
+        Ok(AllowanceOptions { cap_wh, day_count, driver_limit_wh, reserve_percent })
     }
 
     /// The office plans by itself unless a file gives the sets.
@@ -78,8 +87,9 @@ impl ReplayArguments {
         let mut scenario = Scenario::load(&self.scenario)?;
         scenario.faults.extend(self.office.list_restores());
         anyhow::ensure!(
-            self.allowance_days.is_none() || scenario.history.iter().any(|visit| visit.delivered_wh > 0),
-            "--allowance-days needs past sales in history.csv; use --allowance-wh for a scenario without them"
+            self.allowance_days.or(self.allowance_served_percent).is_none()
+                || scenario.history.iter().any(|visit| visit.delivered_wh > 0),
+            "--allowance-days and --allowance-served-percent need past sales in history.csv; use --allowance-wh for a scenario without them"
         );
         let plan = match &self.slices {
             Some(path) => read_slices(path, &scenario.chargers)?,

@@ -27,7 +27,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let office_commands = arguments.replay.read_office_commands(&scenario)?;
     let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
     let progress = create_progress_bar(&scenario)?;
-    let (seed, allowance) = (arguments.replay.seed, arguments.replay.get_allowance());
+    let (seed, allowance) = (arguments.replay.seed, arguments.replay.plan_allowance(&scenario)?);
     let options = SimOptions {
         seed,
         thread_count,

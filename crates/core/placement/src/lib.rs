@@ -16,6 +16,7 @@ use cowbridge_ids::ChargerId;
 mod charger_map;
 mod demand;
 mod forecast;
+mod future_sessions;
 mod grant;
 mod prediction;
 mod reserve;
@@ -28,7 +29,7 @@ pub use forecast::{Forecast, PLAN_LIFETIME_S};
 pub use grant::MAX_GRANT_PARTS;
 pub use prediction::{Candidate, Prediction};
 pub use reserve::{OnlineHistory, ReservePlan, ReservePolicy};
-pub use served_share::estimate_served_share;
+pub use served_share::{DriverAssumptions, ServedShareModel};
 pub use traffic::{PastSession, Traffic, compute_cap_shares};
 pub use transfer::{MAX_TRANSFERS, Transfer};
 

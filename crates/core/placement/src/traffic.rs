@@ -3,8 +3,8 @@
 use cowbridge_ids::ChargerId;
 
 const DAY_S: i64 = 86_400;
-/// A quiet charger's debts vary more, relative to their mean, so caps grow more slowly than demand.
-const CAP_EXPONENT: f64 = 0.75;
+/// A cap has to cover the variation of the debts, which grows with the square root of the demand.
+const CAP_EXPONENT: f64 = 0.5;
 /// Share of the mean demand that is added to every charger's, so that one without any gets a useful cap too.
 const MIN_DEMAND_SHARE: f64 = 0.05;
 
@@ -22,18 +22,30 @@ pub struct Traffic {
     pub day_count: f64,
     /// By charger.
     pub daily_sales_wh: Vec<f64>,
+    /// By charger: the sum of each of its drivers' mean session there. Wallets place credit for regular visits, so this
+    /// predicts advances better than the sales do.
+    pub visitor_demand_wh: Vec<f64>,
 }
 
 impl Traffic {
     pub fn new(sessions: impl IntoIterator<Item = PastSession>) -> Self {
         let (mut sales_wh, mut first_time, mut last_time) = (Vec::new(), i64::MAX, i64::MIN);
-        for PastSession { time, charger, energy_wh, .. } in sessions {
+        let mut visits = Vec::new();
+        for PastSession { time, driver, charger, energy_wh } in sessions {
+            visits.extend((energy_wh > 0).then_some((charger, driver, energy_wh)));
             sales_wh.resize(sales_wh.len().max(charger.to_index() + 1), 0.0);
             sales_wh[charger] += f64::from(energy_wh);
             (first_time, last_time) = (first_time.min(time), last_time.max(time));
         }
         let day_count = last_time.saturating_sub(first_time).max(DAY_S) as f64 / DAY_S as f64;
-        Self { day_count, daily_sales_wh: sales_wh.into_iter().map(|sales_wh| sales_wh / day_count).collect() }
+        let mut visitor_demand_wh = vec![0.0; sales_wh.len()];
+        visits.sort_unstable();
+        for visits in visits.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
+            visitor_demand_wh[visits[0].0] +=
+                visits.iter().map(|it| f64::from(it.2)).sum::<f64>() / visits.len() as f64;
+        }
+        let daily_sales_wh = sales_wh.into_iter().map(|sales_wh| sales_wh / day_count).collect();
+        Self { day_count, daily_sales_wh, visitor_demand_wh }
     }
 
     /// Returns what all chargers sell in `day_count` average days, to the nearest kWh.

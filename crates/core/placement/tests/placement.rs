@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_ids::ChargerId;
 use cowbridge_placement::{
-    ChargerMap, Forecast, Holding, MAX_GRANT_PARTS, MAX_TRANSFERS, PLAN_LIFETIME_S, PastSession, STEP_WH, Site,
-    Transfer, estimate_served_share,
+    ChargerMap, DriverAssumptions, Forecast, Holding, MAX_GRANT_PARTS, MAX_TRANSFERS, PLAN_LIFETIME_S, PastSession,
+    STEP_WH, ServedShareModel, Site, Transfer,
 };
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed};
@@ -361,15 +361,17 @@ proptest! {
 #[test]
 fn estimated_served_share_rises_with_the_caps() {
     // Every fourth session of a driver is at a charger that they have never used.
+    let charger_map = ChargerMap::new(vec![Site::default(); 210]);
     let build_session = |index: u32| {
         let (driver, round) = (index % 10, index / 10);
-        let charger = if round % 4 == 3 { (driver + 1 + round / 4) % (3 * VALLEY_SIZE) } else { driver };
+        let charger = if round % 4 == 3 { driver + 10 * (1 + round / 4) } else { driver };
         PastSession { time: i64::from(index) * HOUR_S, driver, charger: ChargerId(charger), energy_wh: SESSION_WH }
     };
     let sessions = Vec::from_iter((0..800).map(build_session));
-    let [without, with_small_caps, with_large_caps] = [0, 5_000, 500_000].map(|cap_wh| {
-        let caps_wh = ChargerId::range(0..3 * VALLEY_SIZE).map(|charger| (charger, cap_wh)).collect();
-        estimate_served_share(&build_charger_map(), &sessions, 200_000, &caps_wh, 150_000)
+    let [without, with_small_caps, with_large_caps] = [0, 2_000, 500_000].map(|cap_wh| {
+        let caps_wh = ChargerId::range(0..210).map(|charger| (charger, cap_wh)).collect();
+        ServedShareModel::new(&charger_map, &sessions, DriverAssumptions::default())
+            .estimate_served_share(&caps_wh, 150_000)
     });
     assert!((0.7..0.85).contains(&without), "without={without}");
     assert!(without < with_small_caps && with_small_caps < 0.95 && with_large_caps > 0.98);

@@ -1,7 +1,7 @@
 //! Credit for drivers whose phones do not reach the office. Other phones carry the grants to the chargers, and the
 //! wallet learns of its credit there.
 
-use cowbridge_office::{CreditPositions, Destinations, OfficeError};
+use cowbridge_office::{ChargerOutages, CreditPositions, Destinations, OfficeError};
 use cowbridge_phone::{Region, RemotePurchase};
 use cowbridge_protocol::{
     ChargerId, DriverId, MAX_AMOUNT_WH, MAX_GRANT_PART_COUNT, RESERVE, RecordNumber, TopUpRequest,
@@ -128,6 +128,7 @@ fn choose_parts(
 ) -> anyhow::Result<Vec<(ChargerId, u32)>> {
     let (mut visits, is_usable) = (Deliveries::new(&books.treasury).list_recent_visits(driver)?, |charger| {
         Destinations::new(&books.office).can_hold_credit(charger)
+            && ChargerOutages::new(&books.office).is_available(charger, time)
     });
     if visits.is_empty() {
         // The top-up leaves out or replaces the chargers that can hold no credit.

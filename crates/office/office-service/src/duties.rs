@@ -93,7 +93,7 @@ fn run_duty(
             DutyOutcome::Replacements(replacements) => report.replacements = replacements,
             DutyOutcome::Advances(settlement) => report.settlement = settlement,
             DutyOutcome::Caps { changed_count } => report.changed_cap_count = changed_count,
-            DutyOutcome::Corrections | DutyOutcome::Releases => {}
+            DutyOutcome::Corrections | DutyOutcome::Outages | DutyOutcome::Releases => {}
             DutyOutcome::KeyChange { has_changed } => report.has_changed_ledger_key |= has_changed,
             DutyOutcome::Validators { weakened_valleys } => report.weakened_valleys = weakened_valleys,
         },

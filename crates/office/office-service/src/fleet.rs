@@ -53,7 +53,7 @@ impl Command for ListFleet {
                 software_version: report.map(|report| report.software_version.to_string()),
                 report_time,
                 clock_offset_minutes: report.map_or(0, |report| report.clock_offset_minutes),
-                station_fault_count: report.map_or(0, |report| report.station_fault_count),
+                station_fault_count: report.map_or(0, |report| report.count_station_faults()),
                 backlog_entry_count: report.map_or(0, |report| report.resources.backlog_entry_count),
                 free_disk_mib: report.and_then(|report| report.resources.free_disk_mib),
                 // A charger that reads the active format reports nothing before its first entry.

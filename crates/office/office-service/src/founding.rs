@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use cowbridge_node::provision_identity;
 use cowbridge_office::create_genesis;
-use cowbridge_protocol::{ChargerId, ChargerInfo, MAX_CHARGER_COUNT, Openings, Record};
+use cowbridge_protocol::{ChargerId, ChargerInfo, Directory, MAX_CHARGER_COUNT, Openings, Record};
 use cowbridge_runtime::{GenesisFile, QuorumConfig, create_empty_directory, write_atomically};
 use cowbridge_scenario::{DAY_S, Visit, load_roster, load_traffic};
 use cowbridge_slices::{
@@ -15,6 +15,7 @@ use cowbridge_slices::{
 use cowbridge_storage::FileDisk;
 use serde::Serialize;
 
+use crate::allowance_plan::AllowanceHint;
 use crate::directory::{
     CONFIG_FILE, DATA_DIRECTORY, OfficeDirectory, SECURE_DIRECTORY, SLICES_FILE, UNISSUED_DIRECTORY,
 };
@@ -46,6 +47,8 @@ pub struct FoundingReport {
     #[serde(rename = "tolerated_liars")]
     pub tolerance: Tolerance,
     pub roads: Vec<RoadImpact>,
+    /// `None` without past sales.
+    pub allowance: Option<AllowanceHint>,
 }
 
 pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) -> anyhow::Result<FoundingReport> {
@@ -95,12 +98,13 @@ pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) 
     let echo_rules = plan.list_echo_rules(&traffic, rules);
     let mut enrolments = Record::sign_founding_records(&identity.network, &identity.secret_key, &echo_rules);
     enrolments.push(Record::sign_deferral(&identity.network, &identity.secret_key));
+    let allowance = AllowanceHint::compute(Directory::new(genesis.roster.clone()), &visits, founding.online_interval_s);
     directory.publish_genesis(&GenesisFile { genesis, enrolments })?;
     SharedMemoryLease::new(identity.secret_key.clone()).begin_founding_epoch();
     directory.create_treasury()?;
     // The identity goes last, so an interrupted run leaves no usable office.
     provision_identity(&mut FileDisk::open(&directory.path.join(SECURE_DIRECTORY))?, &identity)?;
-    Ok(FoundingReport { network: hex::encode(identity.network), charger_count, tolerance, roads: impacts })
+    Ok(FoundingReport { network: hex::encode(identity.network), charger_count, tolerance, roads: impacts, allowance })
 }
 
 /// `visits` is sorted by time.

@@ -48,6 +48,7 @@ mod mirror;
 mod mirror_alarm;
 mod mirror_ledger;
 pub mod money;
+pub mod outages;
 mod planning;
 pub mod prices;
 pub mod releases;

@@ -263,6 +263,10 @@ define_actions! {
     Command money::SetOrganization,
     Command money::VoidPayment,
 
+    Command outages::CancelOutage,
+    Command outages::DeclareOutage,
+    Command outages::ListOutages,
+
     Command prices::SetPrice,
     Command prices::WithdrawPrice,
 

@@ -1,6 +1,6 @@
 //! The part of a delivery that goes to the stops which the driver has planned in the app.
 
-use cowbridge_office::Destinations;
+use cowbridge_office::{ChargerOutages, Destinations};
 use cowbridge_phone::TripNeeds;
 use cowbridge_protocol::{ChargerId, DriverId, MAX_AMOUNT_WH};
 use cowbridge_treasury::Deliveries;
@@ -37,7 +37,9 @@ impl TripShare {
         needs.retain_mut(|(charger, need_wh, expiry_time)| {
             let destinations = Destinations::new(&books.office);
             let destination = destinations.redirect_credit(*charger);
-            let is_current = time < *expiry_time && destinations.can_hold_credit(destination);
+            let is_current = time < *expiry_time
+                && destinations.can_hold_credit(destination)
+                && ChargerOutages::new(&books.office).is_available(destination, time);
             let part_wh = if is_current { rest_wh.min(*need_wh) } else { 0 };
             parts_wh.extend((part_wh > 0).then_some((destination, part_wh)));
             (*need_wh, rest_wh) = (*need_wh - part_wh, rest_wh - part_wh);

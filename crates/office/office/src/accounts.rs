@@ -9,7 +9,7 @@ use cowbridge_protocol::{
 };
 
 use crate::repayment_slips::list_repayment_slips;
-use crate::{Allowances, Destinations, IssuedGrant, Member, Office, OfficeError};
+use crate::{Allowances, ChargerOutages, Destinations, IssuedGrant, Member, Office, OfficeError};
 
 /// Why the office does not accept a key.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -127,7 +127,8 @@ impl<'a> AccountReader<'a> {
         });
         let key_record = key_record.and_then(|record| self.office.read_signed_record(record));
         let (unavailable, signature) = (Destinations::new(self.office).list_unavailable_chargers(), None);
-        let successor_records = self.list_successor_records(&unavailable.retiring);
+        let outage_records = ChargerOutages::new(self.office).list_answer_records(last_record);
+        let successor_records = [self.list_successor_records(&unavailable.retiring), outage_records].concat();
         let update = WalletUpdate {
             driver,
             key,

@@ -11,14 +11,18 @@ use cowbridge_protocol::{AllowanceBudget, ChargerId, MAX_AMOUNT_WH, PrivateRecor
 use crate::{AllowanceBalance, AllowanceIssuer, Allowances, Office, OfficeError, RecordStatus};
 
 /// Share of the total that no cap gets, so that a new or exhausted charger need not wait for other caps to fall.
-const UNASSIGNED_SHARE: f64 = 0.1;
+const UNASSIGNED_SHARE: f64 = 0.03;
 const FITTING_INTERVAL_S: u64 = 86_400;
-/// A cap is doubled when the debts exceed this share of it.
-const HIGH_UTILIZATION: f64 = 0.6;
+/// A cap is raised when the debts exceed this share of it. Lower ones are chance at a quiet charger, and the steps are
+/// small for the same reason. `journal/allowance-plan.md` has the served share with larger ones.
+const HIGH_UTILIZATION: f64 = 0.85;
+const RAISE_FACTOR: f64 = 1.25;
+/// A cap below this share of its fair one, such as a new charger's, is raised to that at once.
+const MIN_FAIR_SHARE: f64 = 0.5;
 /// Only a cap that is used less than this is lowered.
-const LOW_UTILIZATION: f64 = 0.25;
+const LOW_UTILIZATION: f64 = 0.15;
 /// Share of a cap that is kept when it is lowered.
-const REDUCTION_FACTOR: f64 = 0.7;
+const REDUCTION_FACTOR: f64 = 0.9;
 
 /// What [`crate::AllowancePlanner::sign_allowance_plan`] signs.
 #[derive(Clone, Debug)]
@@ -74,7 +78,8 @@ fn fit_caps(rows: &[AllowanceBalance], free_wh: i64) -> BTreeMap<ChargerId, u32>
     for (row, fair_cap_wh) in rows.iter().zip(fair_caps_wh) {
         let (cap_wh, debt_wh) = (row.get_usable_cap_wh(), row.get_repayable_wh());
         if f64::from(row.outstanding_wh) >= HIGH_UTILIZATION * f64::from(row.cap_wh) {
-            let target_wh = fair_cap_wh.max(if debt_wh >= HIGH_UTILIZATION * cap_wh { 2.0 * cap_wh } else { cap_wh });
+            let raised_wh = if debt_wh >= HIGH_UTILIZATION * cap_wh { RAISE_FACTOR * cap_wh } else { cap_wh };
+            let target_wh = if cap_wh < MIN_FAIR_SHARE * fair_cap_wh { fair_cap_wh } else { raised_wh };
             deficit_wh += target_wh - cap_wh;
             targets.extend((free_wh >= 0).then(|| (row, row.compute_cap_wh(target_wh).max(row.cap_wh))));
         } else if debt_wh < LOW_UTILIZATION * cap_wh && fair_cap_wh < REDUCTION_FACTOR * cap_wh {
@@ -95,6 +100,49 @@ fn fit_caps(rows: &[AllowanceBalance], free_wh: i64) -> BTreeMap<ChargerId, u32>
         }
     }
     caps_wh
+}
+
+/// The allowances and losses on which a plan builds.
+pub struct AllowanceBasis {
+    /// For the chargers in good standing.
+    rows: Vec<AllowanceBalance>,
+    stopped_rows: Vec<AllowanceBalance>,
+    forgiveness_wh: u64,
+}
+
+impl AllowanceBasis {
+    /// Returns the basis of a cooperative that has just been founded.
+    pub fn from_founding(charger_count: usize) -> Self {
+        let rows =
+            ChargerId::range(0..charger_count as u32).map(|charger| AllowanceBalance { charger, ..Default::default() });
+        Self { rows: rows.collect(), stopped_rows: Vec::new(), forgiveness_wh: 0 }
+    }
+
+    /// Sizes the caps from `traffic`, so that further losses cannot exceed the sales of `day_count` days.
+    pub fn draft_plan(&self, traffic: &Traffic, day_count: f64, driver_limit_wh: u32) -> AllowancePlan {
+        let (Self { rows, stopped_rows, forgiveness_wh }, amount_wh) = (self, traffic.compute_sales_wh(day_count));
+        let sum_lost_wh = |rows: &[AllowanceBalance]| rows.iter().map(|row| u64::from(row.lost_wh)).sum::<u64>();
+        let total_wh = amount_wh.saturating_add(sum_lost_wh(rows) + sum_exposures_wh(stopped_rows) + forgiveness_wh);
+        let exposure_wh = sum_exposures_wh(rows.iter().chain(stopped_rows)) + forgiveness_wh;
+        let get_demand_wh =
+            |row: &AllowanceBalance| traffic.visitor_demand_wh.get(row.charger.to_index()).copied().unwrap_or(0.0);
+        let shares = compute_cap_shares(&Vec::from_iter(rows.iter().map(get_demand_wh)));
+        let assigned_wh = amount_wh as f64 * (1.0 - UNASSIGNED_SHARE);
+        let targets =
+            Vec::from_iter(rows.iter().zip(shares).map(|(row, share)| (row, row.compute_cap_wh(share * assigned_wh))));
+        AllowancePlan {
+            budget: AllowanceBudget { total_wh, driver_limit_wh },
+            caps_wh: limit_raises(&targets, total_wh.saturating_sub(exposure_wh)),
+            max_loss_wh: total_wh.max(exposure_wh) - sum_lost_wh(rows) - sum_lost_wh(stopped_rows) - forgiveness_wh,
+        }
+    }
+
+    /// Returns the part of each cap of `plan` that no loss occupies.
+    pub(crate) fn list_usable_caps(&self, plan: &AllowancePlan) -> BTreeMap<ChargerId, u32> {
+        let subtract_loss =
+            |row: &AllowanceBalance| Some((row.charger, plan.caps_wh.get(&row.charger)?.saturating_sub(row.lost_wh)));
+        self.rows.iter().filter_map(subtract_loss).collect()
+    }
 }
 
 pub struct AllowancePlanner<'a> {
@@ -120,32 +168,12 @@ impl<'a> AllowancePlanner<'a> {
         Ok((chargers.map(take_row).collect(), rows.into_values().collect()))
     }
 
-    /// Sizes the caps from `traffic`, so that further losses cannot exceed the sales of `day_count` days. Signs nothing.
-    pub fn plan_allowances(
-        &mut self,
-        traffic: &Traffic,
-        day_count: f64,
-        driver_limit_wh: u32,
-    ) -> Result<AllowancePlan, OfficeError> {
-        let ((rows, stopped_rows), amount_wh) = (self.partition_allowances()?, traffic.compute_sales_wh(day_count));
-        let sum_lost_wh = |rows: &[AllowanceBalance]| rows.iter().map(|row| u64::from(row.lost_wh)).sum::<u64>();
-        let forgiveness_wh = Allowances::new(self.office).sum_forgiveness_wh();
-        let total_wh = amount_wh.saturating_add(sum_lost_wh(&rows) + sum_exposures_wh(&stopped_rows) + forgiveness_wh);
-        let exposure_wh = sum_exposures_wh(rows.iter().chain(&stopped_rows)) + forgiveness_wh;
-        let get_sales_wh =
-            |row: &AllowanceBalance| traffic.daily_sales_wh.get(row.charger.to_index()).copied().unwrap_or(0.0);
-        let shares = compute_cap_shares(&Vec::from_iter(rows.iter().map(get_sales_wh)));
-        let assigned_wh = amount_wh as f64 * (1.0 - UNASSIGNED_SHARE);
-        let targets =
-            Vec::from_iter(rows.iter().zip(shares).map(|(row, share)| (row, row.compute_cap_wh(share * assigned_wh))));
-        Ok(AllowancePlan {
-            budget: AllowanceBudget { total_wh, driver_limit_wh },
-            caps_wh: limit_raises(&targets, total_wh.saturating_sub(exposure_wh)),
-            max_loss_wh: total_wh.max(exposure_wh) - sum_lost_wh(&rows) - sum_lost_wh(&stopped_rows) - forgiveness_wh,
-        })
+    pub fn read_basis(&mut self) -> Result<AllowanceBasis, OfficeError> {
+        let (rows, stopped_rows) = self.partition_allowances()?;
+        Ok(AllowanceBasis { rows, stopped_rows, forgiveness_wh: Allowances::new(self.office).sum_forgiveness_wh() })
     }
 
-    /// `plan` must be from [`Self::plan_allowances`], with no allowance signed since.
+    /// `plan` must be from [`Self::read_basis`], with no allowance signed since.
     pub fn sign_allowance_plan(&mut self, plan: &AllowancePlan, time: i64) -> Result<(), OfficeError> {
         self.office.sign_private(&PrivateRecord::AllowanceBudget(Some(plan.budget)), time)?;
         self.office.last_fitting_time = Some(time);

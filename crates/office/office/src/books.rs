@@ -100,6 +100,10 @@ impl Position {
         self.escrow_wh + self.in_transit_wh
     }
 
+    pub fn get_in_transit_wh(&self) -> i64 {
+        self.in_transit_wh
+    }
+
     /// Removes credit from the escrow first. Removing more than there is leaves the escrow negative.
     fn cancel_credit(&mut self, amount_wh: i64) {
         let in_transit_part_wh = (amount_wh - self.escrow_wh).min(self.in_transit_wh).max(0);

@@ -1,8 +1,9 @@
 //! What the office does by itself, in which order, and what a hold suspends. `office serve` and the replays share it.
 
 use crate::{
-    AllowancePlanner, Conflict, LedgerKeyChanger, LogStarter, Office, OfficeError, PlanPublisher, RecordRecovery,
-    RecordStatus, ReleasePublisher, Replacement, Replacements, SettlementReport, Settlements, ValidatorSets,
+    AllowancePlanner, Conflict, LedgerKeyChanger, LogStarter, Office, OfficeError, OutageAnnouncer, PlanPublisher,
+    RecordRecovery, RecordStatus, ReleasePublisher, Replacement, Replacements, SettlementReport, Settlements,
+    ValidatorSets,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +33,7 @@ pub enum LedgerDuty {
     Replacements,
     Advances,
     Caps,
+    Outages,
     Corrections,
     Releases,
     Validators,
@@ -43,6 +45,7 @@ const DUTIES: &[Duty] = &[
     Duty { name: "retirements", needs_all_records: true, kind: DutyKind::Retirements },
     Duty { name: "urgent key change", needs_all_records: false, kind: DutyKind::Ledger(LedgerDuty::UrgentKeyChange) },
     Duty { name: "batched key change", needs_all_records: true, kind: DutyKind::Ledger(LedgerDuty::BatchedKeyChange) },
+    Duty { name: "outages", needs_all_records: true, kind: DutyKind::Ledger(LedgerDuty::Outages) },
     Duty { name: "replacements", needs_all_records: true, kind: DutyKind::Ledger(LedgerDuty::Replacements) },
     Duty { name: "advances", needs_all_records: true, kind: DutyKind::Ledger(LedgerDuty::Advances) },
     Duty { name: "caps", needs_all_records: true, kind: DutyKind::Ledger(LedgerDuty::Caps) },
@@ -82,6 +85,7 @@ pub enum DutyOutcome {
         changed_count: usize,
     },
     Corrections,
+    Outages,
     KeyChange {
         has_changed: bool,
     },
@@ -112,6 +116,7 @@ impl Office {
             }
             LedgerDuty::Advances => DutyOutcome::Advances(Settlements::new(self).settle_advances(time)?),
             LedgerDuty::Caps => DutyOutcome::Caps { changed_count: AllowancePlanner::new(self).fit_allowances(time)? },
+            LedgerDuty::Outages => OutageAnnouncer::new(self).review_outages(time).map(|()| DutyOutcome::Outages)?,
             LedgerDuty::Corrections => {
                 RecordRecovery::new(self).sign_corrections(time).map(|_| DutyOutcome::Corrections)?
             }

@@ -84,6 +84,8 @@ pub enum OfficeError {
     InvalidPlan { valley: String, reason: String },
     #[error("cap_wh={cap_wh} for charger={charger} exceeds the limit of 2.1 GWh")]
     AllowanceTooLarge { charger: ChargerId, cap_wh: u32 },
+    #[error("cannot change the outages of charger {charger:?}: {reason}")]
+    InvalidOutage { charger: String, reason: &'static str },
     #[error("reserve_percent={reserve_percent} exceeds 100")]
     ReserveTooLarge { reserve_percent: u8 },
     #[error("driver={driver} has had {grant_count} grants from the reserve within a day; repeat the request tomorrow")]

@@ -19,7 +19,8 @@ use crate::guard::RecordGuard;
 use crate::planning::Planning;
 use crate::signing::SigningState;
 use crate::{
-    AccountReader, IssuedGrant, OfficeError, RecordRecovery, RecordStatus, Registry, Settlements, normalize_identifier,
+    AccountReader, ChargerOutages, IssuedGrant, OfficeError, RecordRecovery, RecordStatus, Registry, Settlements,
+    normalize_identifier,
 };
 
 pub struct Office {
@@ -31,6 +32,7 @@ pub struct Office {
     pub(crate) guard: RecordGuard,
     pub(crate) signing: SigningState,
     pub(crate) last_fitting_time: Option<i64>,
+    pub(crate) last_outage_review_time: Option<i64>,
     pub(crate) planning: Planning,
     /// For each log, a length and the key that it had selected by then. A restored ledger may be shorter.
     pub(crate) restored_selections: BTreeMap<ChargerId, (u32, KeyId)>,
@@ -85,6 +87,7 @@ impl Office {
             guard,
             signing: SigningState::default(),
             last_fitting_time: None,
+            last_outage_review_time: None,
             planning: Planning::default(),
             restored_selections: BTreeMap::new(),
         };
@@ -137,7 +140,8 @@ impl Office {
         let requested_wh: u64 = request.parts_wh.iter().map(|&(_, amount_wh)| u64::from(amount_wh)).sum();
         match self.find_top_up(reference)? {
             None => {
-                let parts_wh = Settlements::new(self).divide_top_up(driver, &request.parts_wh);
+                let parts_wh = ChargerOutages::new(self).redirect_parts(driver, &request.parts_wh, time);
+                let parts_wh = Settlements::new(self).divide_top_up(driver, &parts_wh, request.last_record);
                 require_valid_parts(&parts_wh)?;
                 let has_reserve_part = request.parts_wh.iter().any(|&(charger, _)| charger == RESERVE);
                 let terms = self.registry.members[&driver].describe_first_reserve().filter(|_| has_reserve_part);

@@ -14,6 +14,8 @@ use crate::allowance::{AllowanceHistory, apply_allowance};
 use crate::reserves::ReserveTerms;
 use crate::settlement::IssuedRecall;
 
+const MAX_RECENT_TOP_UP_COUNT: usize = 8;
+
 /// One grant, with its parts instead of its running totals.
 #[derive(Clone, Debug)]
 pub struct IssuedGrant {
@@ -142,6 +144,8 @@ pub struct Registry {
     pub(crate) roads: BTreeMap<String, (RecordNumber, RoadDeclaration)>,
     /// Per charger, the drivers with a total there.
     pub(crate) grantees: BTreeMap<ChargerId, Vec<DriverId>>,
+    /// Per charger, the last top-ups with a part there.
+    pub(crate) recent_top_ups: BTreeMap<ChargerId, BTreeSet<RecordNumber>>,
     /// The first applied grant for each payment.
     pub(crate) references: HashMap<[u8; 8], RecordNumber>,
     pub(crate) allowances: BTreeMap<ChargerId, AllowanceHistory>,
@@ -321,6 +325,13 @@ impl Registry {
             member.forgiveness_wh += issued.sum_amount_wh() as i64;
         } else if let GrantKind::TopUp { reference } = issued.kind {
             self.references.entry(reference).or_insert(record);
+            for &(charger, _) in &issued.parts_wh {
+                let records = self.recent_top_ups.entry(charger).or_default();
+                records.insert(record);
+                if records.len() > MAX_RECENT_TOP_UP_COUNT {
+                    records.pop_first();
+                }
+            }
         }
         if let Some(source) = issued.kind.get_source() {
             *member.replaced_wh.entry(source).or_default() += issued.sum_amount_wh() as i64;

@@ -1,16 +1,20 @@
 //! The repayments that a wallet hands to a charger before its own purchase, so that they free the cap for it.
 //!
-//! Gossip brings the same records, but only after the sale. A slip is a signed record, so it needs no trust in the wallet.
+//! Gossip brings the same records, but only after the sale. The phone also relays them, so each answer starts their
+//! spread once more. A slip is a signed record, so it needs no trust in the wallet.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_protocol::{AllowanceSlip, ChargerId, RecordNumber};
 
+use crate::early_repayments::find_low_headroom_wh;
 use crate::{Member, Office};
 
 /// About 20 kB of an answer.
 const MAX_RECORD_COUNT: usize = 128;
+/// Gossip has spread most older top-ups.
+const MAX_TOP_UP_AGE_S: u64 = 10 * 86_400;
 /// Bounds the work of an answer.
 const MAX_VALLEY_COUNT: usize = 3;
 
@@ -27,17 +31,20 @@ pub(crate) fn list_repayment_slips(office: &Office, member: &Member) -> Vec<Allo
     let mut ranking = Vec::from_iter(totals_wh);
     ranking.sort_by_key(|&(_, total_wh)| Reverse(total_wh));
     let chargers = ranking.iter().take(MAX_VALLEY_COUNT).flat_map(|&(valley, _)| &valleys.get_valley(valley).logs);
-    let creditors = BTreeSet::from_iter(chargers.filter_map(|&charger| {
-        let terms = office.registry.allowances.get(&charger)?.get_newest().1;
-        let outstanding_wh = replica.get_checked_state(charger)?.get_advances().sum_outstanding_wh();
-        let headroom_wh = terms.cap_wh.saturating_sub(outstanding_wh);
-        (terms.cap_wh > 0 && headroom_wh < terms.driver_limit_wh).then_some((headroom_wh, charger))
-    }));
+    let creditors =
+        BTreeSet::from_iter(chargers.clone().filter_map(|&id| Some((find_low_headroom_wh(office, id)?, id))));
+    let pending =
+        creditors.iter().flat_map(|&(_, id)| list_pending_repayments(office, id).map(move |record| (record, id)));
+    // Without internet, a top-up declares an advance days before its entry reaches the office.
+    let chargers = chargers.filter(|_| !creditors.is_empty() && member.reserve_terms.is_none());
+    let recent = chargers.flat_map(|&id| list_recent_top_ups(office, member, id).map(move |record| (record, id)));
     let mut chargers_by_record = BTreeMap::<_, Vec<_>>::new();
-    for (_, charger) in creditors {
-        for record in list_pending_repayments(office, charger).take(MAX_RECORD_COUNT - chargers_by_record.len()) {
-            chargers_by_record.entry(record).or_default().push(charger);
+    for (record, charger) in pending.chain(recent) {
+        if chargers_by_record.len() == MAX_RECORD_COUNT {
+            break;
         }
+        let chargers = chargers_by_record.entry(record).or_default();
+        chargers.extend((!chargers.contains(&charger)).then_some(charger));
     }
     let build_slip = |(number, chargers): (_, Vec<_>)| {
         Some(AllowanceSlip { record: office.read_signed_record(number)?, chargers: chargers.into() })
@@ -56,5 +63,14 @@ fn list_pending_repayments(office: &Office, charger: ChargerId) -> impl Iterator
             let mut grants = member.grants.iter().rev();
             Some(grants.find(|grant| grant.parts_wh.iter().any(|part| part.0 == charger))?.record)
         })
+    })
+}
+
+/// Lists the last top-ups with a part at `charger` that are about as new as the last grant of `member`.
+fn list_recent_top_ups(office: &Office, member: &Member, charger: ChargerId) -> impl Iterator<Item = RecordNumber> {
+    let last_time = member.grants.last().and_then(|grant| grant.time);
+    office.registry.recent_top_ups.get(&charger).into_iter().flatten().copied().filter(move |&record| {
+        let time = office.registry.find_grant(record).and_then(|(_, grant)| grant.time);
+        time.zip(last_time).is_some_and(|(time, last_time)| time.abs_diff(last_time) <= MAX_TOP_UP_AGE_S)
     })
 }

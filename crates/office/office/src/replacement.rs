@@ -15,7 +15,9 @@ use crate::books::Position;
 use crate::late_sales::sum_unclosed_wh;
 use crate::planning::has_signed;
 use crate::stopped_log::StoppedLog;
-use crate::{AbandonedLogs, CreditPositions, Fleet, LogAbandoner, LogEnding, Office, OfficeError, PendingLogs};
+use crate::{
+    AbandonedLogs, ChargerOutages, CreditPositions, Fleet, LogAbandoner, LogEnding, Office, OfficeError, PendingLogs,
+};
 
 /// More parts would each be too small for a session.
 const MAX_PART_COUNT: usize = 4;
@@ -193,6 +195,7 @@ impl<'a> Replacements<'a> {
             let amount_wh = replaceable_wh.min(MAX_AMOUNT_WH.into()) as u32;
             let parts_wh =
                 split_amount(amount_wh, &Destinations::new(self.office).choose_destinations(driver, charger));
+            let parts_wh = ChargerOutages::new(self.office).redirect_parts(driver, &parts_wh, time);
             if !parts_wh.is_empty() {
                 self.office.sign_grant(
                     driver,

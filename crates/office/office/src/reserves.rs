@@ -14,7 +14,9 @@ use cowbridge_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::settlement::{RECALL_TIMEOUT_MINUTES, cover_debts, deduct_debts, find_pending_recall, sum_parts_wh};
-use crate::{CreditPositions, Debts, Destinations, IssuedGrant, Member, Office, OfficeError, RecordRecovery};
+use crate::{
+    ChargerOutages, CreditPositions, Debts, Destinations, IssuedGrant, Member, Office, OfficeError, RecordRecovery,
+};
 
 const DAY_S: i64 = 86_400;
 /// A request that changes nothing is recorded after this time, if the driver's balance has changed.
@@ -151,7 +153,7 @@ impl<'a> Reserves<'a> {
         let is_recent = |grant: &&IssuedGrant| grant.time.is_some_and(|it| time.abs_diff(it) < DAY_S as u64);
         let recent_grants = member.grants.iter().rev().take_while(is_recent);
         let recent_count = recent_grants.filter(|grant| grant.kind == GrantKind::Settlement).count();
-        let (parts_wh, missing_wh) = self.divide_reserve(driver, plan, recent_count < MAX_DAILY_REFILL_COUNT);
+        let (parts_wh, missing_wh) = self.divide_reserve(driver, plan, recent_count < MAX_DAILY_REFILL_COUNT, time);
         let missing_wh = if recent_count < MAX_DAILY_REFILL_COUNT { missing_wh } else { 0 };
         let recalls_wh = self.choose_recalls(driver, plan, &parts_wh, missing_wh, time);
         let terms = ReserveTerms {
@@ -171,7 +173,13 @@ impl<'a> Reserves<'a> {
 
     /// Returns the parts: final debts, needs and refills. It also returns what the reserve then lacks of its target and
     /// of the needs.
-    fn divide_reserve(self, driver: DriverId, plan: &ReservePlan, may_refill: bool) -> (Vec<(ChargerId, u32)>, i64) {
+    fn divide_reserve(
+        self,
+        driver: DriverId,
+        plan: &ReservePlan,
+        may_refill: bool,
+        time: i64,
+    ) -> (Vec<(ChargerId, u32)>, i64) {
         let (debts, mut rest_wh) = (Debts::new(self.office).list_debts(driver), self.get_reserve_wh(driver));
         let mut parts_wh = cover_debts(&debts, &mut rest_wh);
         let (destinations, mut unmet_wh) = (Destinations::new(self.office), 0);
@@ -180,7 +188,10 @@ impl<'a> Reserves<'a> {
         {
             for (charger, requested_wh) in deduct_debts(self.office, driver, &debts, requested_wh) {
                 let charger = destinations.redirect_credit(charger);
-                if destinations.can_hold_credit(charger) && destinations.is_installed(charger) {
+                if destinations.can_hold_credit(charger)
+                    && destinations.is_installed(charger)
+                    && ChargerOutages::new(self.office).is_available(charger, time)
+                {
                     let part_wh = requested_wh.min(rest_wh.saturating_sub(minimum_wh));
                     parts_wh.push((charger, part_wh));
                     rest_wh -= part_wh;
@@ -210,7 +221,7 @@ impl<'a> Reserves<'a> {
         let mut limits_wh = Vec::new();
         for &charger in member.recalls.keys() {
             let Some(recall) = find_pending_recall(self.office, driver, charger) else { continue };
-            if is_protected(charger) && !has_debt {
+            if is_protected(charger) && !has_debt && !ChargerOutages::new(self.office).is_recalling(charger, time) {
                 limits_wh.push((charger, 0));
             } else if minute.abs_diff(recall.minute) < RECALL_TIMEOUT_MINUTES {
                 missing_wh -= positions.get_position(driver, charger).sum_credit_wh().clamp(0, recall.limit_wh.into());
@@ -220,6 +231,7 @@ impl<'a> Reserves<'a> {
             let is_source = self.office.node.get_replica().has_log(charger)
                 && self.office.node.is_in_good_standing(charger)
                 && !is_protected(charger)
+                && ChargerOutages::new(self.office).is_available(charger, time)
                 && find_pending_recall(self.office, driver, charger).is_none()
                 && limits_wh.iter().all(|it| it.0 != charger);
             let limit_wh = positions.get_position(driver, charger).sum_credit_wh().clamp(0, surplus_wh.into());

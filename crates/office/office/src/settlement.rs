@@ -15,9 +15,10 @@ use cowbridge_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::debts::{Debt, DebtAssessment};
+use crate::early_repayments::repay_checked_advances;
 use crate::{
-    AllowanceIssuer, CreditPositions, Debts, Destinations, FORGIVENESS_GRANT, Office, OfficeError, RecordStatus,
-    Reserves, split_amount,
+    AllowanceIssuer, ChargerOutages, CreditPositions, Debts, Destinations, FORGIVENESS_GRANT, Office, OfficeError,
+    RecordStatus, Reserves, split_amount,
 };
 
 const DAY_MINUTES: u32 = 24 * 60;
@@ -121,7 +122,12 @@ impl<'a> Settlements<'a> {
 
     /// Returns the parts of a top-up: the driver's final debts, their reserve, and the rest in proportion to what the
     /// wallet has requested beyond those debts. Invalid parts are returned unchanged.
-    pub(crate) fn divide_top_up(&mut self, driver: DriverId, requested: &[(ChargerId, u32)]) -> Vec<(ChargerId, u32)> {
+    pub(crate) fn divide_top_up(
+        &mut self,
+        driver: DriverId,
+        requested: &[(ChargerId, u32)],
+        last_record: Option<RecordNumber>,
+    ) -> Vec<(ChargerId, u32)> {
         let is_valid = (1..=MAX_GRANT_PART_COUNT).contains(&requested.len()) && requested.iter().all(|part| part.1 > 0);
         let amount_wh = u32::try_from(sum_parts_wh(requested)).ok().filter(|_| is_valid);
         // An office that lacks records or entries could take a repaid debt for an open one.
@@ -138,7 +144,14 @@ impl<'a> Settlements<'a> {
         let reserve_part_wh = target_wh.saturating_sub(self.get_reserve_wh(driver)).min(rest_wh) / STEP_WH * STEP_WH;
         parts_wh.push((RESERVE, reserve_part_wh));
         rest_wh -= reserve_part_wh;
-        let weights = merge_parts(deduct_debts(self.office, driver, &debts, requested));
+        let mut weights = merge_parts(deduct_debts(self.office, driver, &debts, requested));
+        // The wallet may declare an advance that the reserve has repaid since its `last_record`.
+        let grants = self.office.registry.members[&driver].grants.iter().rev();
+        let unseen = grants.take_while(|grant| last_record.is_some_and(|last_record| grant.record > last_record));
+        for &(charger, part_wh) in unseen.filter(|it| it.kind == GrantKind::Settlement).flat_map(|it| &it.parts_wh) {
+            weights.iter_mut().filter(|it| it.0 == charger).for_each(|it| it.1 = it.1.saturating_sub(part_wh));
+        }
+        weights.retain(|&(_, weight)| weight > 0);
         if sum_parts_wh(&weights) == u64::from(rest_wh) {
             parts_wh.extend(weights);
         } else if weights.is_empty() {
@@ -157,7 +170,7 @@ impl<'a> Settlements<'a> {
         let registry = self.office.get_registry()?;
         if registry.allowances.is_empty()
             && !registry.grantees.contains_key(&RESERVE)
-            && registry.members.values().all(|member| !member.is_closed)
+            && registry.members.values().all(|member| !member.is_closed && member.recalls.is_empty())
         {
             return Ok(report);
         }
@@ -183,7 +196,8 @@ impl<'a> Settlements<'a> {
                 Settlements::new(office).spend_reserve(driver, time, &mut report)?;
                 Settlements::new(office).withdraw_recalls(driver, time)?;
                 Settlements::new(office).recall_escrow(driver, time, &mut report)
-            })
+            })?;
+            repay_checked_advances(office, time).map(|repaid_wh| report.settled_wh += repaid_wh)
         })?;
         Ok(report)
     }
@@ -249,7 +263,8 @@ impl<'a> Settlements<'a> {
                 destinations = Destinations::new(self.office).choose_destinations(driver, used_charger);
             }
             destinations.retain(|&(charger, _)| debts.iter().all(|debt| debt.charger != charger));
-            parts_wh = split_amount(reserve_wh, &destinations);
+            parts_wh =
+                ChargerOutages::new(self.office).redirect_parts(driver, &split_amount(reserve_wh, &destinations), time);
             report.returned_wh += sum_parts_wh(&parts_wh);
         }
         if parts_wh.is_empty() {
@@ -263,7 +278,9 @@ impl<'a> Settlements<'a> {
     fn withdraw_recalls(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
         let member = &self.office.registry.members[&driver];
         let is_kept = Reserves::new(self.office).is_kept(driver, time);
-        let sources = member.recalls.keys().copied().filter(|_| !member.is_closed && !is_kept);
+        let sources = member.recalls.keys().copied().filter(|&charger| {
+            !member.is_closed && !is_kept && !ChargerOutages::new(self.office).is_recalling(charger, time)
+        });
         let pending = sources.filter(|&charger| find_pending_recall(self.office, driver, charger).is_some());
         let limits_wh = Vec::from_iter(pending.take(MAX_GRANT_PART_COUNT).map(|charger| (charger, 0)));
         if !limits_wh.is_empty() && Debts::new(self.office).list_debts(driver).iter().all(|it| it.collectible_wh == 0) {
@@ -295,7 +312,9 @@ impl<'a> Settlements<'a> {
             // A charger executes an old recall only at its next sale, so that of a closed account is renewed.
             is_usable && if member.is_closed { recent.is_none() } else { pending.is_none() }
         });
-        sources.sort_by_key(|&(_, credit_wh)| Reverse(credit_wh));
+        sources.sort_by_key(|&(charger, credit_wh)| {
+            Reverse((ChargerOutages::new(self.office).is_available(charger, time), credit_wh))
+        });
         let take_credit = |(charger, credit_wh): (ChargerId, i64)| {
             let limit_wh = missing_wh.clamp(0, credit_wh.min(MAX_AMOUNT_WH.into()));
             missing_wh -= limit_wh;

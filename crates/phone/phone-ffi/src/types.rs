@@ -3,6 +3,7 @@
 
 use cowbridge_phone::Phone;
 pub use cowbridge_phone::{Delivery, PlanOutlook, PlugIn};
+pub use cowbridge_protocol::OutageCause;
 use cowbridge_protocol::codec::encode;
 pub use cowbridge_sync::{ReceiptStatus, Refusal, SessionPhase, SessionProgress, SessionStatus, StopRequest};
 
@@ -67,6 +68,19 @@ pub enum PlanOutlook {
     /// Another phone with this key keeps moving the credit elsewhere, so the wallet orders no more.
     Contested,
     AtOffice,
+    /// The charger has an outage, and gets no credit until its end.
+    Unavailable {
+        cause: OutageCause,
+        start_time: i64,
+        end_time: Option<i64>,
+    },
+}
+
+#[uniffi::remote(Enum)]
+pub enum OutageCause {
+    Declared,
+    Silent,
+    NoConnector,
 }
 
 #[derive(uniffi::Record)]

@@ -10,6 +10,7 @@ pub(crate) enum ErrorCode {
     OfficeRefused,
     PastStop,
     TooManyStops,
+    UnavailableCharger,
     UnusableCharger,
     WalletDamaged,
     WrongCharger,

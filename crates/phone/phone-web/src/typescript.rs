@@ -15,6 +15,8 @@ fn typescript_declarations_are_current() {
         Credit::decl,
         Transit::decl,
         Relocation::decl,
+        OutageCause::decl,
+        Outage::decl,
         Outlook::decl,
         TripPlan::decl,
         ReceiptStatus::decl,

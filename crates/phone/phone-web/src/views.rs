@@ -76,12 +76,51 @@ fn describe_relocation(relocation: &cowbridge_phone::Relocation) -> Relocation {
 #[serde(remote = "PlanOutlook", rename_all = "snake_case", tag = "outlook")]
 pub(crate) enum Outlook {
     Funded,
-    Expected { arrival_time: i64 },
-    Late { arrival_time: i64 },
-    Unfunded { shortfall_wh: u32 },
+    Expected {
+        arrival_time: i64,
+    },
+    Late {
+        arrival_time: i64,
+    },
+    Unfunded {
+        shortfall_wh: u32,
+    },
     Blocked,
     Contested,
     AtOffice,
+    Unavailable {
+        #[serde(with = "OutageCause")]
+        #[ts(as = "OutageCause")]
+        cause: cowbridge_protocol::OutageCause,
+        start_time: i64,
+        end_time: Option<i64>,
+    },
+}
+
+#[derive(Serialize, TS)]
+#[serde(remote = "cowbridge_protocol::OutageCause", rename_all = "snake_case")]
+pub(crate) enum OutageCause {
+    Declared,
+    Silent,
+    NoConnector,
+}
+
+#[derive(Serialize, TS)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct Outage {
+    charger: ChargerId,
+    #[serde(with = "OutageCause")]
+    #[ts(as = "OutageCause")]
+    cause: cowbridge_protocol::OutageCause,
+    start_time: i64,
+    end_time: Option<i64>,
+    /// When its credit moves to other chargers; `null` if it stays.
+    recall_time: Option<i64>,
+}
+
+fn describe_outage(&(charger, outage): &(ChargerId, cowbridge_protocol::Outage)) -> Outage {
+    let cowbridge_protocol::Outage { cause, start_time, end_time, recall } = outage;
+    Outage { charger, cause, start_time, end_time, recall_time: recall.map(|recall| recall.execution_time) }
 }
 
 /// See `PlannedStop` in `crates/phone/phone`.
@@ -238,6 +277,8 @@ pub(crate) struct WalletSummary {
     /// Charger, Wh and expiry time of the credit that `plans` can get only from a top-up.
     trip_needs: Vec<(ChargerId, u32, i64)>,
     max_plan_days: i64,
+    /// Those that have not ended.
+    outages: Vec<Outage>,
     usual_chargers: Vec<ChargerId>,
     relocations: Vec<Relocation>,
     /// In transit to former usual chargers. It is relocated once a charger has reported its arrival.
@@ -267,6 +308,7 @@ pub(crate) fn describe_wallet(phone: &Phone, time: i64) -> Result<WalletSummary,
         plans: phone.list_plans(time).iter().map(describe_plan).collect(),
         trip_needs: phone.list_trip_needs(time).iter().map(|it| (it.charger, it.amount_wh, it.expiry_time)).collect(),
         max_plan_days: PLAN_LIFETIME_S / 86_400,
+        outages: phone.list_outages(time).iter().map(describe_outage).collect(),
         usual_chargers: phone.get_usual_chargers().to_vec(),
         relocations: phone.list_relocations(time).iter().map(describe_relocation).collect(),
         awaited_relocations: phone.list_awaited_relocations(time).iter().map(describe_transit).collect(),

@@ -7,7 +7,9 @@ use wasm_bindgen::prelude::*;
 
 use crate::Files;
 use crate::contact::Contact;
-use crate::error::ErrorCode::{InvalidBackup, OfficeRefused, PastStop, TooManyStops, UnusableCharger, WalletDamaged};
+use crate::error::ErrorCode::{
+    InvalidBackup, OfficeRefused, PastStop, TooManyStops, UnavailableCharger, UnusableCharger, WalletDamaged,
+};
 use crate::error::WithCode;
 use crate::views::{convert_value, describe_chargers, describe_wallet};
 
@@ -167,6 +169,7 @@ impl Wallet {
     pub fn plan_stop(&mut self, charger: u32, amount_wh: u32, stop_time: f64, time: f64) -> Result<(), JsValue> {
         match self.phone.plan_stop(ChargerId(charger), amount_wh, Some(stop_time as i64), time as i64) {
             Err(error @ PhoneError::TooManyPlans(_)) => Err(error).with_code(TooManyStops),
+            Err(error @ PhoneError::UnavailableCharger { .. }) => Err(error).with_code(UnavailableCharger),
             Err(error @ PhoneError::PastStop { .. }) => Err(error).with_code(PastStop),
             outlook => outlook.map(drop).with_code(UnusableCharger),
         }

@@ -33,6 +33,10 @@ impl PlannedStop {
         self.amount_wh - self.ready_wh - self.in_transit_wh
     }
 
+    pub(crate) fn is_unavailable(&self) -> bool {
+        matches!(self.outlook, PlanOutlook::Unavailable { .. })
+    }
+
     /// Returns the credit that only a top-up can bring.
     pub(crate) fn get_urgent_wh(&self) -> u32 {
         match self.outlook {
@@ -76,8 +80,8 @@ impl Allocation {
         conflicts: &Conflicts,
     ) -> Self {
         let mut allocation = Self { unclaimed: positions, promised_wh: 0, pinned_wh: BTreeMap::new(), limit_wh };
-        stops.iter_mut().for_each(|stop| stop.outlook = PlanOutlook::Blocked);
-        let mut unmet = Vec::from_iter(stops.iter_mut().enumerate());
+        let mut unmet = Vec::from_iter(stops.iter_mut().enumerate().filter(|(_, stop)| !stop.is_unavailable()));
+        unmet.iter_mut().for_each(|(_, stop)| stop.outlook = PlanOutlook::Blocked);
         unmet.retain(|(_, stop)| allocation.unclaimed.contains_key(&stop.charger));
         unmet.sort_by_key(|(_, stop)| stop.get_due_time());
         unmet.retain_mut(|(_, stop)| !allocation.try_funding(stop, None));

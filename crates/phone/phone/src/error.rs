@@ -1,4 +1,4 @@
-use cowbridge_protocol::{ChargerId, VerifyError};
+use cowbridge_protocol::{ChargerId, Outage, VerifyError};
 use cowbridge_storage::StorageError;
 use cowbridge_sync::ContactError;
 
@@ -18,6 +18,8 @@ pub enum PhoneError {
     InvalidUpdate(#[from] VerifyError),
     #[error("charger={0} is unknown, retired or convicted")]
     UnusableCharger(ChargerId),
+    #[error("charger={charger} is unavailable from start_time={} until end_time={}", outage.start_time, outage.end_time.unwrap_or(i64::MAX))]
+    UnavailableCharger { charger: ChargerId, outage: Outage },
     #[error("the wallet cannot guess where to place credit among charger_count={0}; name the usual chargers first")]
     NoUsualChargers(usize),
     #[error("stop_time={stop_time} is a day or more before time={time}")]

@@ -55,8 +55,8 @@ impl Stop {
 
 impl Phone {
     /// Credit that is sent to a creditor would repay the debt, which is the office's job.
-    pub(crate) fn accepts_credit(&self, charger: ChargerId, position: Option<&Position>) -> bool {
-        self.is_advisable(charger) && position.is_none_or(|position| position.net_wh >= 0)
+    pub(crate) fn accepts_credit(&self, charger: ChargerId, position: Option<&Position>, time: i64) -> bool {
+        self.is_advisable(charger, time) && position.is_none_or(|position| position.net_wh >= 0)
     }
 
     /// Returns the transfers that the driver has asked for, and then those of surplus credit.
@@ -69,7 +69,11 @@ impl Phone {
         let surplus_transfers =
             if moves_surplus { self.propose_surplus_transfers(stop, &schedule) } else { Vec::new() };
         // A refused driver needs energy now, and the schedule can empty the chargers that could still sell it.
-        if stop.is_refused { surplus_transfers } else { [schedule.transfers, surplus_transfers].concat() }
+        if stop.is_refused {
+            surplus_transfers
+        } else {
+            [schedule.transfers, self.propose_outage_transfers(stop), surplus_transfers].concat()
+        }
     }
 
     /// Returns the transfers that are advisable after `schedule`, both with and without the word of any single charger.
@@ -88,7 +92,8 @@ impl Phone {
                 positions.entry(destination).or_default().incoming.push(transit);
             }
             let is_usable = |charger| {
-                self.accepts_credit(charger, positions.get(&charger)) && !self.wallet.usual_chargers.is_removed(charger)
+                self.accepts_credit(charger, positions.get(&charger), stop.time)
+                    && !self.wallet.usual_chargers.is_removed(charger)
             };
             let (time, holdings) = (self.convert_time(stop.time), list_holdings(&positions));
             forecast.propose_transfers(&self.region.charger_map, time, stop.charger, &holdings, &is_usable)

@@ -163,7 +163,7 @@ impl Phone {
 
     /// Returns whether new credit should go to the charger. An accusation does not count: the phone cannot verify
     /// it, so one charger could accuse all others and receive every top-up.
-    pub(crate) fn is_advisable(&self, charger: ChargerId) -> bool {
+    pub(crate) fn is_advisable(&self, charger: ChargerId, time: i64) -> bool {
         let row = self.wallet.accounts.get_rows(Basis::Confirmed).get(&charger);
         let uninstalled = &self.wallet.unavailable.uninstalled;
         // Before the first installation, all credit is bought in advance.
@@ -173,6 +173,7 @@ impl Phone {
             && self.is_in_service(charger)
             && !self.is_retiring(charger)
             && !is_uninstalled
+            && !self.is_unavailable(charger, time)
     }
 
     /// Makes the chargers for which `is_installed` holds advisable again.
@@ -209,7 +210,7 @@ impl Phone {
     ) -> Vec<(ChargerId, u32)> {
         let time = forecast_time - self.convert_time(0);
         let planned_wh = self.assign_top_up(amount_wh, positions, time);
-        let is_usable = |charger| self.accepts_credit(charger, positions.get(&charger));
+        let is_usable = |charger| self.accepts_credit(charger, positions.get(&charger), time);
         let is_preferred = |charger| {
             is_usable(charger) && (!self.wallet.usual_chargers.is_removed(charger) || planned_wh.contains_key(&charger))
         };
@@ -272,10 +273,13 @@ impl Phone {
         if !update.signature.as_ref().map_or(!has_signed_answer, verify_signature) {
             return Err(VerifyError::Signature("answer").into());
         }
-        if update.signature.is_none() {
-            let allowances = update.summary.iter().flat_map(|summary| &summary.allowances);
-            self.receive_records(allowances.map(|slip| slip.record.clone()))?;
-        }
+        // Only a signed answer authenticates its slips. Repayments, which are not urgent, are relayed in any case.
+        let slips = update.summary.iter().flat_map(|summary| &summary.allowances).map(|slip| slip.record.clone());
+        let slips = slips.filter(|record| {
+            update.signature.is_none()
+                || !record.value.is_urgent() && self.relay.records.get_record(record.value.number).is_none()
+        });
+        self.receive_records(Vec::from_iter(slips))?;
         let public_record_count = self.get_directory().list_public_records().count();
         let records = update.key_record.iter().chain(update.grants.iter().map(|slip| &slip.record));
         self.receive_records(records.chain(&update.successor_records).cloned())?;

@@ -1,7 +1,7 @@
 //! Stops that the driver intends to make. [`crate::schedule`] decides how each is funded.
 
 use cowbridge_placement::PLAN_LIFETIME_S;
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, OutageCause};
 use serde::{Deserialize, Serialize};
 
 use crate::{Phone, PhoneError};
@@ -42,6 +42,8 @@ pub enum PlanOutlook {
     Contested,
     /// Transfers cannot fund it, but the reserve does at the next online contact.
     AtOffice,
+    /// An outage of the charger keeps credit from it. Once that ends before the stop, the wallet funds it.
+    Unavailable { cause: OutageCause, start_time: i64, end_time: Option<i64> },
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize)]
@@ -80,6 +82,7 @@ impl Phone {
         if !self.is_usable(charger) {
             return Err(PhoneError::UnusableCharger(charger));
         }
+        self.require_available(charger, stop_time.unwrap_or(time).max(time))?;
         let plan = TripPlan { charger, amount_wh, forecast_time: self.convert_time(time), stop_time };
         if let Some(stop_time) = stop_time.filter(|_| self.compute_expiry_time(&plan) <= time) {
             return Err(PhoneError::PastStop { stop_time, time });
@@ -141,13 +144,14 @@ impl Phone {
         plan.stop_time.map_or(undated_expiry_time, |stop_time| stop_time.saturating_add(STOP_DURATION_S))
     }
 
-    /// Returns the plans that have not expired, without their funding.
+    /// Returns the plans that have not expired, without their funding. Only an outage sets an outlook.
     pub(crate) fn list_unassessed_stops(&self, time: i64) -> Vec<PlannedStop> {
         let describe_plan = |plan: &TripPlan| PlannedStop {
             charger: plan.charger,
             amount_wh: plan.amount_wh,
             stop_time: plan.stop_time,
             expiry_time: self.compute_expiry_time(plan),
+            outlook: self.find_outage_outlook(plan.charger, plan.stop_time, time).unwrap_or_default(),
             ..PlannedStop::default()
         };
         self.wallet.plans.iter().map(describe_plan).filter(|stop| time < stop.expiry_time).collect()

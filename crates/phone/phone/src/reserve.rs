@@ -83,9 +83,9 @@ impl Phone {
     fn divide_reserve(&self, mut positions: Positions, reserve_wh: i64, time: i64) -> ReservePlan {
         positions.retain(|&charger, position| charger == RESERVE || !position.is_stranded);
         let creditors = Vec::from_iter(positions.iter().filter(|(_, it)| it.net_wh < 0).map(|(&charger, _)| charger));
-        let accepts_credit = |charger| self.is_advisable(charger) && !creditors.contains(&charger);
+        let accepts_credit = |charger| self.is_advisable(charger, time) && !creditors.contains(&charger);
         let mut stops = self.list_unassessed_stops(time);
-        stops.retain(|stop| accepts_credit(stop.charger));
+        stops.retain(|stop| accepts_credit(stop.charger) && !stop.is_unavailable());
         stops.sort_by_key(|stop| stop.stop_time);
         let mut needs_wh = Vec::new();
         for stop in &stops {
@@ -195,7 +195,9 @@ impl Phone {
         let balance = self.get_balance(time);
         let debt_wh: i64 = balance.debts.iter().map(|debt| i64::from(debt.amount_wh)).sum();
         let mut rest_wh = clamp_amount(i64::from(balance.reserve_wh) - debt_wh);
-        let mut stops = Vec::from_iter(stops.iter_mut().filter(|stop| stop.outlook != PlanOutlook::Blocked));
+        let mut stops = Vec::from_iter(
+            stops.iter_mut().filter(|stop| stop.outlook != PlanOutlook::Blocked && !stop.is_unavailable()),
+        );
         stops.sort_by_key(|stop| stop.stop_time);
         let mut ready_wh = BTreeMap::from_iter(balance.available.iter().map(|it| (it.charger, it.amount_wh)));
         for stop in stops {

@@ -143,7 +143,7 @@ impl Phone {
         contact.inspect(|contact| contact.apply_offer(basis, &mut positions));
         let planned = self.wallet.plans.iter().map(|plan| &plan.charger);
         planned.chain(self.get_usual_chargers()).for_each(|&charger| _ = positions.entry(charger).or_default());
-        positions.retain(|&charger, position| charger != RESERVE && self.accepts_credit(charger, Some(position)));
+        positions.retain(|&charger, position| charger != RESERVE && self.accepts_credit(charger, Some(position), time));
         positions
     }
 
@@ -168,15 +168,18 @@ impl Phone {
             for (stop, part_wh) in stops.iter().zip(&mut parts_wh) {
                 let needed_wh = match stop.outlook {
                     _ if is_urgent => stop.get_urgent_wh(),
-                    PlanOutlook::Blocked => 0,
+                    PlanOutlook::Blocked | PlanOutlook::Unavailable { .. } => 0,
                     _ => stop.get_missing_wh(),
                 };
                 let added_wh = round_up_to_step(needed_wh).saturating_sub(*part_wh).min(amount_wh);
                 (*part_wh, amount_wh) = (*part_wh + added_wh, amount_wh - added_wh);
             }
         }
-        for stop in &stops {
-            let here = stops.iter().zip(&parts_wh).filter(|(other, _)| other.charger == stop.charger);
+        for stop in stops.iter().filter(|stop| !stop.is_unavailable()) {
+            let here = stops
+                .iter()
+                .zip(&parts_wh)
+                .filter(|(other, _)| other.charger == stop.charger && !other.is_unavailable());
             let held_wh = positions.get(&stop.charger).map_or(0, |it| it.net_wh.max(0) + it.sum_incoming_wh());
             let total_wh = match here.clone().map(|(_, &part_wh)| i64::from(part_wh)).sum::<i64>() {
                 // The top-up may repay the advance that blocks the stop.

@@ -129,7 +129,7 @@ impl Phone {
             return;
         }
         let balance = self.get_balance(time);
-        let is_usable = |charger| self.is_advisable(charger) && !usual.is_removed(charger);
+        let is_usable = |charger| self.is_advisable(charger, time) && !usual.is_removed(charger);
         let shares_wh = self.compute_shares_wh(balance.get_total_wh(), &is_usable);
         let UsualChargers { current, changed } = &mut self.wallet.usual_chargers;
         changed.retain(|charger| {

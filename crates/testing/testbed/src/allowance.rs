@@ -1,14 +1,20 @@
 //! The rescue allowances of a replay.
 
+use std::collections::BTreeSet;
+
 use cowbridge_audit as audit;
 use cowbridge_fba::QuorumSet;
 use cowbridge_node::{Disks, provision_identity};
-use cowbridge_office::{AllowanceIssuer, AllowancePlanner, Allowances, Settlements};
+use cowbridge_office::{
+    AllowanceBasis, AllowanceIssuer, AllowancePlanner, AllowanceSizer, Allowances, AssessedPlan, Settlements,
+};
+use cowbridge_placement::{DriverAssumptions, PastSession, ServedShareModel, Traffic};
 use cowbridge_protocol::{AllowanceTerms, ChargerId};
 use cowbridge_scenario::Scenario;
 use cowbridge_storage::MemoryDisk;
 use serde::{Deserialize, Serialize};
 
+use crate::world::create_draft_region;
 use crate::{OfficeClerk, World};
 
 /// What the office signs at time 0.
@@ -22,16 +28,50 @@ pub struct AllowanceOptions {
     pub reserve_percent: u8,
 }
 
+pub(crate) fn list_past_sessions(scenario: &Scenario) -> impl Iterator<Item = PastSession> {
+    let visits = scenario.history.iter();
+    visits.map(|it| PastSession { time: it.time, driver: it.driver, charger: it.charger, energy_wh: it.delivered_wh })
+}
+
+/// Returns the plan that `office allowance plan` finds for `served_share`, if it is told the scenario's mean top-up and how
+/// often its phones are online.
+pub fn find_allowance_plan(
+    scenario: &Scenario,
+    served_share: f64,
+    driver_limit_wh: u32,
+) -> anyhow::Result<AssessedPlan> {
+    let amounts_wh = Vec::from_iter(scenario.topups.iter().filter(|it| it.time > 0).map(|it| u64::from(it.amount_wh)));
+    let online_count = BTreeSet::from_iter(scenario.online_contacts.iter().map(|it| it.driver)).len() as f64;
+    let defaults = DriverAssumptions::default();
+    let assumptions = DriverAssumptions {
+        top_up_wh: amounts_wh
+            .iter()
+            .sum::<u64>()
+            .checked_div(amounts_wh.len() as u64)
+            .map_or(defaults.top_up_wh, |it| it as u32),
+        online_share: online_count / scenario.driver_ids.len().max(1) as f64,
+        online_interval_s: scenario.get_end_time() as f64 * online_count / scenario.online_contacts.len().max(1) as f64,
+    };
+    let (region, sessions) = (create_draft_region(scenario, 0), Vec::from_iter(list_past_sessions(scenario)));
+    let sizer = AllowanceSizer {
+        basis: &AllowanceBasis::from_founding(scenario.chargers.len()),
+        traffic: &Traffic::new(sessions.iter().copied()),
+        model: &ServedShareModel::new(region.get_charger_map(), &sessions, assumptions),
+        driver_limit_wh,
+    };
+    Ok(sizer.find_smallest_plan(served_share)?)
+}
+
 impl OfficeClerk {
     pub fn sign_allowances(&mut self, options: AllowanceOptions) -> anyhow::Result<()> {
         let AllowanceOptions { cap_wh, day_count, driver_limit_wh, reserve_percent } = options;
         Settlements::new(&mut self.office).set_reserve_percent(reserve_percent, 0)?;
         if let Some(day_count) = day_count {
-            let plan = AllowancePlanner::new(&mut self.office).plan_allowances(
+            let plan = AllowancePlanner::new(&mut self.office).read_basis()?.draft_plan(
                 &self.past_traffic,
                 day_count,
                 driver_limit_wh,
-            )?;
+            );
             AllowancePlanner::new(&mut self.office).sign_allowance_plan(&plan, 0)?;
         } else if cap_wh > 0 {
             let caps_wh = Allowances::new(&self.office).assign_equal_caps(cap_wh);

@@ -14,11 +14,12 @@ use cowbridge_office::{
     ValidatorPlanner, list_duties, split_amount,
 };
 use cowbridge_phone::{Phone, PlugIn, ReservePlan};
-use cowbridge_placement::{PastSession, Traffic};
+use cowbridge_placement::Traffic;
 use cowbridge_protocol::{ChargerId, DriverId, GrantValue, PublicKey, RESERVE, TopUpRequest, WalletUpdate};
 use cowbridge_scenario::{FaultKind, Scenario};
 use cowbridge_storage::MemoryDisk;
 
+use crate::allowance::list_past_sessions;
 use crate::observer::read_ledger;
 use crate::successor_logs::{book_ended_logs, read_abandoned_logs};
 use crate::treasurer::Treasurer;
@@ -107,12 +108,7 @@ impl OfficeClerk {
             )?,
             last_sale_time: scenario.get_last_sale_time(),
             has_restore: scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::RestoreOffice { .. })),
-            past_traffic: Traffic::new(scenario.history.iter().map(|visit| PastSession {
-                time: visit.time,
-                driver: visit.driver,
-                charger: visit.charger,
-                energy_wh: visit.delivered_wh,
-            })),
+            past_traffic: Traffic::new(list_past_sessions(scenario)),
             have_caps_changed: false,
             cut_off_times: BTreeMap::new(),
             treasurer: Treasurer::new(scenario, commands),
@@ -237,7 +233,9 @@ impl OfficeClerk {
     fn run_duty(&mut self, kind: DutyKind, time: i64) -> anyhow::Result<()> {
         match kind {
             // These make chargers write entries, for which the rest of the drain may be too short.
-            DutyKind::Ledger(LedgerDuty::Advances | LedgerDuty::Caps | LedgerDuty::BatchedKeyChange)
+            DutyKind::Ledger(
+                LedgerDuty::Advances | LedgerDuty::Caps | LedgerDuty::Outages | LedgerDuty::BatchedKeyChange,
+            )
             | DutyKind::Plans
                 if time > self.last_sale_time => {}
             DutyKind::Ledger(duty) => match self.office.run_duty(duty, time)? {

@@ -1,7 +1,7 @@
 //! A driver in a replay: their phone, and what they do with it.
 
 use cowbridge_audit::{self as audit, Metrics};
-use cowbridge_phone::{CacheLimits, Phone, PlugIn, ReservePlan};
+use cowbridge_phone::{CacheLimits, Phone, PhoneError, PlugIn, ReservePlan};
 use cowbridge_protocol::{Receipt, ReceiptTerms, TopUpRequest, WalletUpdate};
 use cowbridge_scenario::{Contact, Fault, FaultKind, OnlineContact, TripPlan};
 use cowbridge_storage::Disk;
@@ -192,12 +192,15 @@ impl Driver {
         Ok(())
     }
 
-    /// A plan for a charger that the phone knows to be convicted is dropped, as a driver would.
+    /// A plan for a charger that the phone knows to be convicted or unavailable is dropped, as a driver would.
     pub fn plan_stop(&mut self, plan: &TripPlan) -> anyhow::Result<()> {
         let Some(phone) = &mut self.phone else { return Ok(()) };
         let log = phone.get_directory().find_current_log(plan.charger);
         if phone.is_usable(log) {
-            phone.plan_stop(log, plan.amount_wh, None, plan.time)?;
+            match phone.plan_stop(log, plan.amount_wh, None, plan.time) {
+                Err(PhoneError::UnavailableCharger { .. }) => {}
+                outlook => _ = outlook?,
+            }
         }
         Ok(())
     }

@@ -27,7 +27,7 @@ mod update_observer;
 mod wallet_comparison;
 mod world;
 
-pub use allowance::AllowanceOptions;
+pub use allowance::{AllowanceOptions, find_allowance_plan};
 pub use clerk::OfficeClerk;
 pub use driver::Driver;
 pub use executor::execute_in_order;

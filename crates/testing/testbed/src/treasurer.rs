@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_office::{
-    ChargerLifecycle, FormatActivation, Installation, LogAbandoner, Office, PlanPublisher, RecordRecovery,
-    ReleaseContents, ReleasePublisher, ValidatorSets,
+    ChargerLifecycle, ChargerOutages, FormatActivation, Installation, LogAbandoner, Office, OutageAnnouncer,
+    PlanPublisher, RecordRecovery, ReleaseContents, ReleasePublisher, ValidatorSets,
 };
 use cowbridge_protocol::{ChargerId, ChargerInfo, SecretKey, SoftwareVersion};
 use cowbridge_scenario::{DAY_S, Fault, FaultKind, Road, Scenario};
@@ -50,6 +50,11 @@ pub enum OfficeCommandKind {
     /// Otherwise they count as written by hand. It stands for the whole run.
     DeclarePlannedSets,
     DeclareRoads(Vec<Road>),
+    /// Declares `charger` unavailable in `times`, unless those are over or it has stopped.
+    DeclareOutage {
+        charger: ChargerId,
+        times: std::ops::Range<i64>,
+    },
     /// Publishes random bytes as a release, which chargers relay and never install.
     PublishRelease {
         byte_count: u32,
@@ -174,6 +179,12 @@ impl Treasurer {
                     }
                 }
                 OfficeCommandKind::RetireCharger { .. } | OfficeCommandKind::DeclarePlannedSets => {}
+                &OfficeCommandKind::DeclareOutage { charger, ref times } => {
+                    if time < times.end && office.get_node().is_in_good_standing(charger) {
+                        let outages = ChargerOutages::new(office).draft_declaration(charger, times.clone(), time)?;
+                        OutageAnnouncer::new(office).announce_outages(&[(charger, outages)], time)?;
+                    }
+                }
                 &OfficeCommandKind::PublishRelease { byte_count } => {
                     let (mut bytes, version) = (vec![0; byte_count as usize], SoftwareVersion([999, 0, 0]));
                     ChaCha8Rng::seed_from_u64(index as u64).fill_bytes(&mut bytes);

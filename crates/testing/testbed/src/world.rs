@@ -65,6 +65,13 @@ fn describe_chargers(scenario: &Scenario, seed: u64) -> Vec<ChargerInfo> {
     ChargerId::enumerate(&scenario.chargers).map(describe).collect()
 }
 
+/// Returns the chargers as a wallet knows them before the genesis file has any opening balance.
+pub(crate) fn create_draft_region(scenario: &Scenario, seed: u64) -> Region {
+    let (draft, _) =
+        create_genesis(derive_key(seed, "office", 0, 0), 0, describe_chargers(scenario, seed), &Openings::default());
+    Region::new(Directory::new(draft.roster))
+}
+
 /// Returns each driver's opening balance. The founding members come first in a scenario's drivers.
 pub(crate) fn list_opening_balances(scenario: &Scenario) -> anyhow::Result<Vec<u32>> {
     let mut balances_wh: Vec<u32> = Vec::new();
@@ -86,8 +93,7 @@ impl World {
     /// Lets each founding member's wallet split its opening balance, and writes the result into a genesis file.
     pub fn create_genesis(scenario: &Scenario, histories: &Histories, seed: u64) -> anyhow::Result<Genesis> {
         let (office_key, chargers) = (derive_key(seed, "office", 0, 0), describe_chargers(scenario, seed));
-        let (draft, _) = create_genesis(office_key.clone(), 0, chargers.clone(), &Openings::default());
-        let region = Region::new(Directory::new(draft.roster));
+        let region = create_draft_region(scenario, seed);
         let plan_openings = |(driver, balance_wh): (usize, u32)| {
             let driver = DriverId::from_index(driver);
             let mut phone =

@@ -17,6 +17,7 @@ mod invitation;
 mod late_sales;
 mod machine;
 mod money;
+mod outage;
 mod output;
 mod prices;
 mod recovery;
@@ -87,6 +88,9 @@ enum Command {
     Alarms,
     /// Plan, sign, revoke or show rescue allowances. There is none by default
     Allowance(allowance::Arguments),
+    /// Declare chargers unavailable from a date to a date, or list those that get no credit
+    #[command(subcommand)]
+    Outage(outage::Command),
     /// Show or change the chargers that validate each valley's logs
     #[command(subcommand)]
     Validators(validators::Command),
@@ -164,6 +168,7 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
         Command::Releases(command) => releases::run_command(client, command)?,
         Command::Alarms => alarms::run_command(client)?,
         Command::Allowance(arguments) => allowance::run_command(client, arguments)?,
+        Command::Outage(command) => outage::run_command(client, command)?,
         Command::Bank(command) => bank::run_command(client, command)?,
         Command::Staff(command) => staff::run_command(client, command)?,
         Command::Validators(command) => validators::run_command(client, command)?,

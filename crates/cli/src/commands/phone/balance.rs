@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use cowbridge_phone::{Credit, Phone, Transit};
+use cowbridge_phone::{Credit, Phone, Transit, format_outage};
 use cowbridge_runtime::get_unix_time;
 use serde_json::{Value, json};
 
@@ -73,6 +73,12 @@ pub fn print_balance(phone: &Phone, time: i64) {
             "Owed: {}, which the office repays from the next top-up or from other credit",
             format_credit(phone, debt)
         );
+    }
+    for (charger, outage) in phone.list_outages(time) {
+        if phone.get_usual_chargers().contains(&charger) || balance.available.iter().any(|it| it.charger == charger) {
+            let name = phone.get_directory().format_charger(charger);
+            println!("Outage: {name} is {}, and gets no credit meanwhile", format_outage(&outage, format_time));
+        }
     }
     for credit in &balance.stranded {
         println!("Stranded: {}, which is out of service; the office replaces it", format_credit(phone, credit));

@@ -3,8 +3,8 @@
 use std::process::ExitCode;
 
 use anyhow::{bail, ensure};
-use cowbridge_phone::{PLAN_LIFETIME_S, Phone, PlanOutlook, PlannedStop};
-use cowbridge_protocol::ChargerId;
+use cowbridge_phone::{PLAN_LIFETIME_S, Phone, PhoneError, PlanOutlook, PlannedStop, format_outage};
+use cowbridge_protocol::{ChargerId, Outage};
 use cowbridge_runtime::get_unix_time;
 use cowbridge_scenario::DAY_S;
 use serde_json::{Value, json};
@@ -134,6 +134,10 @@ fn format_outlook(phone: &Phone, plan: &PlannedStop) -> Result<String, String> {
             "the office sends {} to {name} at the next `phone reserve request`",
             format_kwh(plan.reserve_wh)
         )),
+        PlanOutlook::Unavailable { cause, start_time, end_time } => {
+            let outage = Outage { cause, start_time, end_time, recall: None };
+            Err(format!("{name} is {}; no credit moves", format_outage(&outage, format_time)))
+        }
         PlanOutlook::Blocked => Err(format!("{name} is out of use or is owed an advance; no credit moves")),
     }
 }
@@ -149,7 +153,12 @@ fn add_plan(phone: &mut Phone, name: &str, amount_wh: u32, stop_time: i64, json:
         format_time(stop_time - PLAN_LIFETIME_S)
     );
     let charger = find_usable_charger(phone, name)?;
-    let outlook = phone.plan_stop(charger, amount_wh, Some(stop_time), time)?;
+    let outlook = match phone.plan_stop(charger, amount_wh, Some(stop_time), time) {
+        Err(PhoneError::UnavailableCharger { outage, .. }) => {
+            bail!("{name} is {}; the stop is not planned", format_outage(&outage, format_time))
+        }
+        outlook => outlook?,
+    };
     let plan = phone.list_plans(time).into_iter().find(|it| (it.charger, it.stop_time) == (charger, Some(stop_time)));
     let verdict = format_outlook(phone, &plan.expect("plan_stop has stored the plan"));
     if json {

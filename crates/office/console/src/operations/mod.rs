@@ -10,6 +10,7 @@ pub mod duplicates;
 pub mod installations;
 pub mod invitations;
 pub mod members;
+pub mod outages;
 pub mod payments;
 pub mod policies;
 pub mod prices;
@@ -67,6 +68,8 @@ pub const OPERATIONS: &[&Operation] = &[
     &members::OPEN_DISPUTE,
     &members::RENAME_MEMBER,
     &members::RESOLVE_DISPUTE,
+    &outages::CANCEL_OUTAGE,
+    &outages::DECLARE_OUTAGE,
     &payments::ASSIGN_TRANSACTION,
     &payments::DISMISS_TRANSACTION,
     &payments::LINK_DEBIT,

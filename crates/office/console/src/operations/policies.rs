@@ -94,7 +94,11 @@ pub const PLAN_ALLOWANCES: Operation = Operation {
     render_form: |view| {
         Ok(html! {
             p { "This sizes each charger's cap from four weeks of sessions, within one total." }
-            (Input::new(view, "days", "Largest possible loss, in days of sales").with_decimal_keyboard())
+            (Input::new(view, "served_percent", "Demand to serve, in percent")
+                .with_decimal_keyboard()
+                .make_optional()
+                .with_hint("The plan risks the least that is expected to serve it. The default is 99."))
+            (Input::new(view, "days", "Or the largest possible loss, in days of sales").with_decimal_keyboard().make_optional())
             (render_limit_input(view))
         })
     },
@@ -102,15 +106,26 @@ pub const PLAN_ALLOWANCES: Operation = Operation {
 };
 
 fn plan_allowances(view: &View) -> anyhow::Result<Outcome> {
-    let day_count = f64::from(view.fields.parse_fixed_point::<u32>("days", 2)?) / 100.0;
-    let plan = view.submit(PlanAllowances { day_count, driver_limit_wh: parse_limit(view)?, ..Default::default() })?;
+    let parse_number = |name| {
+        let hundredths = view.fields.find_text(name).map(|_| view.fields.parse_fixed_point::<u32>(name, 2));
+        anyhow::Ok(hundredths.transpose()?.map(|hundredths| f64::from(hundredths) / 100.0))
+    };
+    let (day_count, served_percent) = (parse_number("days")?, parse_number("served_percent")?);
+    let plan = view.submit(PlanAllowances {
+        day_count,
+        served_percent,
+        driver_limit_wh: parse_limit(view)?,
+        ..Default::default()
+    })?;
     let facts = render_facts! {
         "Chargers" => plan.charger_count,
         "Caps" => format!("{} to {}", format_kwh(plan.min_cap_wh), format_kwh(plan.max_cap_wh)),
         "Limit per member" => format_kwh(plan.driver_limit_wh),
         "Largest possible loss" => format_kwh(plan.max_loss_wh as i64),
+        "In days of sales" => plan.day_count,
         "At today's price" => plan.max_loss.unwrap_or_default(),
         "Demand served, estimated" => format!("{:.1}%", 100.0 * plan.served_share_with),
+        "With members online" => format!("{:.0}%", 100.0 * plan.online_share),
         "The same without allowances" => format!("{:.1}%", 100.0 * plan.served_share_without),
     };
     Ok(Outcome::new("/allowances", facts))

@@ -22,6 +22,7 @@ use crate::operations::chargers::{
 };
 use crate::operations::installations::{INSTALL, REPLACE};
 use crate::operations::members::MAKE_GOOD;
+use crate::operations::outages::{DECLARE_OUTAGE, render_outages};
 use crate::view::View;
 use crate::widgets::{
     Severity, format_charger_url, render_badge, render_cells, render_charger_link, render_facts, render_filter,
@@ -57,6 +58,7 @@ pub fn render_chargers(view: &View) -> anyhow::Result<Page> {
             (render_charger_table(view, page.rows, "No charger matches."))
             (render_pager(view, page.has_more)?)
         }
+        (render_outages(view, None)?)
     };
     Ok(Page::new("Chargers", body).with_actions(IMPORT_CHARGERS.render_button(view, &[])))
 }
@@ -96,6 +98,7 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
                 "Entries not final" => format_number(charger.held_length - charger.final_length),
             })
         }
+        (render_outages(view, Some(&charger.name))?)
         @if !details.former_tenures.is_empty() {
             section #tenures { h2 { "Former hosts" } (render_tenures(view, &details)) }
         }
@@ -125,6 +128,7 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
         @if charger.retirement_time.is_some() {
             (CANCEL_RETIREMENT.render_button(view, &parameters))
         } @else if charger.standing == Standing::Good {
+            (DECLARE_OUTAGE.render_button(view, &parameters))
             (RETIRE.render_button(view, &parameters))
         }
         @if charger.update_time.is_none() && charger.standing == Standing::Good {

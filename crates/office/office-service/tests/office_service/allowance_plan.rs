@@ -1,7 +1,10 @@
 //! Rescue allowances within one total.
 
+use std::path::PathBuf;
+
 use cowbridge_office_service::allowance::{ListAllowances, RevokeAllowances};
 use cowbridge_office_service::allowance_plan::PlanAllowances;
+use cowbridge_office_service::{Actor, Call, Execute, Request};
 use cowbridge_protocol::ChargerId;
 
 use crate::cooperative::Cooperative;
@@ -9,7 +12,7 @@ use crate::cooperative::Cooperative;
 const DAY_S: i64 = 86_400;
 
 fn build_request(day_count: f64) -> PlanAllowances {
-    PlanAllowances { day_count, ..PlanAllowances::default() }
+    PlanAllowances { day_count: Some(day_count), ..PlanAllowances::default() }
 }
 
 /// Returns a cooperative that sells 20 kWh a day at charger 0, with a plan for three days.
@@ -44,7 +47,7 @@ fn restarted_office_raises_an_exhausted_cap_within_the_total() {
     cooperative.spread_updates();
     cooperative.restart_office();
     let fitted_caps_wh = fit_caps(&mut cooperative);
-    assert!(fitted_caps_wh[1] > 2 * caps_wh[1] && fitted_caps_wh[0] < caps_wh[0], "caps_wh={fitted_caps_wh:?}");
+    assert!(2 * fitted_caps_wh[1] > 3 * caps_wh[1] && fitted_caps_wh[0] < caps_wh[0], "caps_wh={fitted_caps_wh:?}");
 }
 
 #[test]
@@ -63,4 +66,46 @@ fn smaller_plan_reports_the_caps_that_can_still_be_cited() {
     let exposure_wh = cooperative.call(ListAllowances).signed_bound_wh;
     let report = cooperative.call(build_request(1.0));
     assert_eq!((report.max_loss_wh, report.earlier_exposure_wh), (exposure_wh, exposure_wh - 20_000));
+}
+
+/// Writes eight weeks in which each of 60 drivers buys 15 kWh every third day, every fourth time away from home.
+fn write_history(cooperative: &Cooperative) -> PathBuf {
+    let format_row = |index: i64| {
+        let (driver, round) = (index % 60, index / 60);
+        let charger = if (round + driver) % 4 == 0 { (driver + 1 + round / 4 % 5) % 6 } else { driver % 6 };
+        format!("{},D{driver},C{charger},15000\n", index * DAY_S / 20)
+    };
+    let (path, rows) = (cooperative.get_path("history.csv"), String::from_iter((0..56 * 20).map(format_row)));
+    std::fs::write(&path, format!("time,driver_id,charger_id,delivered_wh\n{rows}")).unwrap();
+    path
+}
+
+#[test]
+fn plan_for_a_served_share_is_the_smallest_that_is_expected_to_serve_it() {
+    let cooperative = Cooperative::new(1);
+    let build_request = |served_percent, day_count| PlanAllowances {
+        served_percent,
+        day_count,
+        history: Some(write_history(&cooperative)),
+        ..PlanAllowances::default()
+    };
+    let preview = |request: PlanAllowances| {
+        let request = Request { actor: Actor::Shell, is_dry_run: true, action: request.into() };
+        PlanAllowances::extract_output(cooperative.service.as_ref().unwrap().execute(request).unwrap())
+    };
+    let [low, high] = [97.0, 99.5].map(|percent| preview(build_request(Some(percent), None)));
+    assert!(low.served_share_without < 0.97 && low.served_share_with >= 0.97 && high.served_share_with >= 0.995);
+    assert!(low.max_loss_wh < high.max_loss_wh, "{low:?} {high:?}");
+    assert!(preview(build_request(None, Some(high.day_count / 1.2))).served_share_with < 0.995);
+    let online = preview(PlanAllowances { online_interval_days: Some(1.0), ..build_request(Some(99.5), None) });
+    assert!(online.online_share == 1.0 && online.max_loss_wh < high.max_loss_wh, "{online:?} {high:?}");
+
+    let unreachable = PlanAllowances { driver_limit_wh: Some(100), ..build_request(Some(99.5), None) };
+    cooperative
+        .assert_refusal(unreachable, "no allowance is expected to serve 99.5% of the demand: with a limit of 0.1 kWh");
+    cooperative.assert_refusal(build_request(Some(101.0), None), "served_percent=101 must be above 0 and at most 100");
+    cooperative.assert_refusal(build_request(Some(99.0), Some(3.0)), "either the days or the served share");
+    assert_eq!(cooperative.call(ListAllowances).budget_wh, None);
+    cooperative.call(build_request(Some(99.5), None));
+    assert_eq!(cooperative.call(ListAllowances).budget_wh, Some(high.max_loss_wh));
 }

@@ -76,7 +76,7 @@ impl<'a> ChargerIndex<'a> {
                     member.map(|member| member.unaccepted_entry_count as i64),
                     report.map(|report| report.software_version.to_string()),
                     report.map_or(0, |report| report.clock_offset_minutes),
-                    report.map_or(0, |report| report.station_fault_count),
+                    report.map_or(0, |report| report.count_station_faults()),
                     report.map_or(0, |report| report.resources.backlog_entry_count),
                     report.and_then(|report| report.resources.free_disk_mib),
                 ],

@@ -43,6 +43,7 @@ mod mixed_closure;
 mod needed_validators;
 mod office_answers;
 mod old_data;
+mod outages;
 mod overlapping_sales;
 mod padding;
 mod plan_changes;

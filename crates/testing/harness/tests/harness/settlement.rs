@@ -6,7 +6,8 @@ use cowbridge_harness::{Cooperative, Founding, OPENING_WH, ScriptedPhone, derive
 use cowbridge_ledger::{Citations, Rejection, Violation};
 use cowbridge_node::NodeError;
 use cowbridge_office::{
-    AccountKeys, AllowanceBalance, AllowanceIssuer, Balances, ChargerLifecycle, SettlementReport, Settlements,
+    AccountKeys, AccountReader, AllowanceBalance, AllowanceIssuer, Balances, ChargerLifecycle, CreditPositions,
+    RecordRecovery, SettlementReport, Settlements,
 };
 use cowbridge_protocol::{
     Annex, ChannelId, ChargerId, DriverId, Entry, Grant, GrantKind, LedgerFormat, LedgerKey, OPENED_ACCOUNT, Operation,
@@ -446,4 +447,98 @@ fn advance_and_its_repayment_add_at_most_15_bytes_once_final() {
         + measure_grant(&[(ChargerId(900), 500_000), (ChargerId(915), 9_000), (ChargerId(930), 200_000)])
         + measure_entry(vec![Operation::RelativeDeposit { account: 500, distance: -50_000 }]);
     assert!(advance_bytes - ordinary_bytes <= 15, "advance_bytes={advance_bytes}, ordinary_bytes={ordinary_bytes}");
+}
+
+/// The newcomer owes charger 1 its whole cap of 20 kWh and has repaid it at the office. Driver 0 has used up its escrow
+/// there, and has fetched an answer since.
+fn repay_exhausted_cap() -> Cooperative {
+    let mut cooperative = create_cooperative(0);
+    sign_allowances(&mut cooperative, 20_000);
+    synchronize_office(&mut cooperative);
+    cooperative.buy_energy(DriverId(0), ChargerId(1), OPENING_WH).unwrap();
+    borrow_energy(&mut cooperative, ChargerId(1), 20_000);
+    synchronize_office(&mut cooperative);
+    cooperative.top_up(NEWCOMER, 50_000);
+    let phone = &mut cooperative.phones[0];
+    phone
+        .apply_update(&AccountReader::new(&cooperative.office).build_update(phone.get_public_key(), None).unwrap())
+        .unwrap();
+    cooperative
+}
+
+#[test]
+fn next_visitor_brings_a_repayment_and_borrows_what_it_frees() {
+    let mut cooperative = repay_exhausted_cap();
+    assert_eq!(cooperative.buy_energy(DriverId(0), ChargerId(1), 30_000).unwrap().terms.advanced_wh, 20_000);
+    synchronize_office(&mut cooperative);
+    assert_eq!(read_balance(&mut cooperative, NEWCOMER), [20_000, 0, 130_000]);
+    assert_eq!(get_allowance(&mut cooperative, 1).outstanding_wh, 20_000);
+}
+
+#[test]
+fn repeated_repayment_frees_the_cap_once_also_after_a_restore_of_the_office() {
+    let mut cooperative = repay_exhausted_cap();
+    let backup = cooperative.phones[0].back_up_wallet();
+    cooperative.buy_energy(DriverId(0), ChargerId(1), 30_000).unwrap();
+    cooperative.phones[0].restore_wallet(&backup).unwrap();
+    assert_eq!(cooperative.buy_energy(DriverId(0), ChargerId(1), 30_000), Err(Refusal::NoEscrow));
+    cooperative.converge();
+    cooperative.restore_office();
+    cooperative.send_courier_to_office();
+    RecordRecovery::new(&mut cooperative.office).accept_records(cooperative.time).unwrap();
+    settle_debts(&mut cooperative);
+    assert_eq!(read_balance(&mut cooperative, NEWCOMER), [20_000, 0, 130_000]);
+    assert_eq!(get_allowance(&mut cooperative, 1).outstanding_wh, 20_000);
+}
+
+/// The newcomer, who has a reserve, has borrowed the whole cap of charger 1. Only that entry has reached the office.
+fn report_pending_advance() -> Cooperative {
+    let mut cooperative = create_cooperative(50);
+    sign_allowances(&mut cooperative, 20_000);
+    synchronize_office(&mut cooperative);
+    borrow_energy(&mut cooperative, ChargerId(1), 20_000);
+    cooperative.send_courier(ChargerId(1));
+    cooperative.send_courier_to_office();
+    assert_eq!(get_allowance(&mut cooperative, 1).outstanding_wh, 0);
+    cooperative
+}
+
+fn settle_advances(cooperative: &mut Cooperative) -> u64 {
+    Settlements::new(&mut cooperative.office).settle_advances(cooperative.time).unwrap().settled_wh
+}
+
+#[test]
+fn reserve_repays_an_advance_that_is_not_final_once_although_a_top_up_declares_it() {
+    let mut cooperative = report_pending_advance();
+    assert_eq!([(); 2].map(|()| settle_advances(&mut cooperative)), [20_000, 0]);
+    cooperative.top_up(NEWCOMER, 20_000);
+    settle_debts(&mut cooperative);
+    assert_eq!(read_balance(&mut cooperative, NEWCOMER), [20_000, 0, 100_000]);
+    let holdings = CreditPositions::new(&cooperative.office).list_holdings(NEWCOMER);
+    assert!(holdings.iter().all(|&(charger, _)| charger != ChargerId(1)), "{holdings:?}");
+}
+
+#[test]
+fn reserve_repays_no_pending_advance_of_a_revoked_key() {
+    for is_replaced in [false, true] {
+        let mut cooperative = report_pending_advance();
+        match is_replaced {
+            true => replace_phone(&mut cooperative, NEWCOMER),
+            false => AccountKeys::new(&mut cooperative.office).block_account(NEWCOMER, cooperative.time).unwrap(),
+        }
+        assert_eq!(settle_advances(&mut cooperative), 0, "is_replaced={is_replaced}");
+    }
+}
+
+#[test]
+fn answer_to_an_offline_wallet_brings_other_drivers_repayments_of_unknown_advances() {
+    let mut cooperative = create_cooperative(0);
+    sign_allowances(&mut cooperative, 20_000);
+    synchronize_office(&mut cooperative);
+    borrow_energy(&mut cooperative, ChargerId(1), 20_000);
+    cooperative.top_up(NEWCOMER, 50_000);
+    top_up_at(&mut cooperative, DriverId(0), ChargerId(0), 1_000);
+    cooperative.plug_in(DriverId(0), ChargerId(1), 0, usize::MAX);
+    let state = cooperative.machines[1].get_node().get_own_state().unwrap();
+    assert_eq!(state.get_advances().sum_outstanding_wh(), 0);
 }
