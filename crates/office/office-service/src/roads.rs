@@ -81,14 +81,19 @@ impl Command for ListRoads {
     }
 }
 
-fn replace_roads(context: &mut Context, roads: Vec<Road>, accepts_risk: bool) -> anyhow::Result<RoadReport> {
+/// See [`Office::declare_roads`].
+fn change_roads(context: &mut Context, changes: &[Road], accepts_risk: bool) -> anyhow::Result<RoadReport> {
     let may_lack_records = context.books.may_lack_records()?;
     let office = &mut context.books.office;
-    let (old_roads, report) = (Roads::new(office).list_roads(), build_report(office, roads, context.time));
+    let old_roads = Roads::new(office).list_roads();
+    let kept = old_roads.iter().filter(|old| !changes.iter().any(|road| road.has_name(&old.name)));
+    let mut roads = Vec::from_iter(kept.chain(changes).filter(|road| !road.valleys.is_empty()).cloned());
+    roads.sort_by(|left, right| left.name.cmp(&right.name));
+    let report = build_report(office, roads, context.time);
     if !context.is_dry_run {
-        let new_roads = report.roads.iter().filter(|road| !accepts_risk && !old_roads.contains(road));
-        require_full_tolerance(new_roads, &report.impacts)?;
-        office.declare_roads(&report.roads, may_lack_records, context.time)?;
+        let unaccepted = report.roads.iter().filter(|road| !accepts_risk && !old_roads.contains(road));
+        require_full_tolerance(unaccepted, &report.impacts)?;
+        office.declare_roads(changes, may_lack_records, context.time)?;
     }
     Ok(report)
 }
@@ -108,11 +113,7 @@ impl Command for ImportRoads {
     fn run(self, context: &mut Context) -> anyhow::Result<RoadReport> {
         let imported = read_roads(&self.file, build_roster(&context.books.office).list_chargers())?;
         ensure!(!imported.is_empty(), "{} names no road", self.file.name.display());
-        let mut roads = Roads::new(&context.books.office).list_roads();
-        roads.retain(|old| !imported.iter().any(|road| road.has_name(&old.name)));
-        roads.extend(imported);
-        roads.sort_by(|left, right| left.name.cmp(&right.name));
-        replace_roads(context, roads, self.accepts_risk)
+        change_roads(context, &imported, self.accepts_risk)
     }
 }
 
@@ -126,11 +127,8 @@ impl Command for RemoveRoad {
     const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<RoadReport> {
-        let mut roads = Roads::new(&context.books.office).list_roads();
-        let index = roads.iter().position(|road| road.has_name(&self.name));
-        roads.remove(
-            index.with_context(|| format!("no road is named {:?}; `office roads list` lists them", self.name))?,
-        );
-        replace_roads(context, roads, false)
+        let road = Roads::new(&context.books.office).list_roads().into_iter().find(|road| road.has_name(&self.name));
+        let road = road.with_context(|| format!("no road is named {:?}; `office roads list` lists them", self.name))?;
+        change_roads(context, &[Road { valleys: [].into(), ..road }], false)
     }
 }

@@ -8,8 +8,8 @@ use anyhow::Context;
 use cowbridge_scenario::{ROAD_COLUMNS, Scenario, load_roster, load_traffic, parse_roads};
 use cowbridge_slices::{
     DEFAULT_VALLEY_TOLERANCE, EXTRA_BYZANTINE_TOLERANCE, MAX_VALLEY_TOLERANCE, PlanSummary,
-    REGIONAL_BYZANTINE_TOLERANCE, TrafficHistory, plan_backbone, plan_diverse, plan_regional, plan_search,
-    write_slices,
+    REGIONAL_BYZANTINE_TOLERANCE, RoadConstraint, TrafficHistory, plan_backbone, plan_diverse, plan_regional,
+    plan_search, write_slices,
 };
 use cowbridge_tables::Table;
 use indicatif::ProgressBar;
@@ -71,7 +71,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         None => Vec::new(),
     };
     let roads = match &arguments.planner.roads {
-        Some(path) => parse_roads(&Table::open(path, &ROAD_COLUMNS)?, &chargers)?.into_iter().map(Into::into).collect(),
+        Some(path) => {
+            RoadConstraint::select_roads(&parse_roads(&Table::open(path, &ROAD_COLUMNS)?, &chargers)?, 0..i64::MAX)
+        }
         None => defaults.roads,
     };
     let online_interval_s = arguments.planner.get_online_interval_s().or(defaults.online_interval_s);

@@ -118,7 +118,7 @@ impl ActivityTable {
         self.merge_successor_rows(replica.get_directory());
         self.timeouts.record_arrivals(&signers, replica.get_directory(), time);
         for (&id, activity) in &mut self.rows {
-            let timeout_s = self.timeouts.get_timeouts(id, replica.get_directory()).signature_s;
+            let timeout_s = self.timeouts.find_timeout_s(id, activity, replica.get_directory(), time);
             // The clock can be set back, and the timeout can grow.
             let max_age_s = if activity.overdue_time.is_some() { timeout_s + 1 } else { 0 };
             activity.signature_time = activity.signature_time.min(time - max_age_s);
@@ -147,7 +147,7 @@ impl ActivityTable {
     fn record_position(&mut self, id: ChargerId, counter: Option<u32>, replica: &Replica, time: i64) -> bool {
         let (previous, log) = (self.rows.get(&id).copied(), replica.get_log(id));
         let old_position = previous.map_or((0, None), |activity| (activity.log_length, activity.statement_minute));
-        let timeout_s = self.timeouts.get_timeouts(id, replica.get_directory()).signature_s;
+        let timeout_s = previous.map_or(0, |it| self.timeouts.find_timeout_s(id, &it, replica.get_directory(), time));
         let is_absent = previous.is_some_and(|activity| time - activity.signature_time > timeout_s);
         // Only a checked entry has a date. A repair can shorten the log, and a restart drops the statements.
         let length = if is_absent { log.get_checked() } else { log.get_held() };

@@ -6,6 +6,8 @@ use std::collections::{BTreeMap, VecDeque};
 use cowbridge_protocol::{ChargerId, Directory};
 use serde::{Deserialize, Serialize};
 
+use super::ChargerActivity;
+
 const DAY_S: i64 = 86_400;
 /// A signature is overdue after this many of the charger's long gaps.
 const GAP_FACTOR: i64 = 3;
@@ -126,6 +128,12 @@ impl TimeoutTable {
             directory.get_charger(charger).filter(|_| gaps.is_none_or(|it| it.gaps_s.len() < SUFFICIENT_GAP_COUNT));
         let estimate = info.map(|info| convert_sessions(OWN_SESSION_COUNT, info.daily_sessions));
         self.typical.max(gaps.map(|it| it.timeouts).max(estimate).unwrap_or_default())
+    }
+
+    /// Returns the charger's timeout, or the typical one if `activity` is within even that. It spares most look-ups.
+    pub fn find_timeout_s(&self, id: ChargerId, activity: &ChargerActivity, directory: &Directory, time: i64) -> i64 {
+        let is_recent = activity.overdue_time.is_none() && time - activity.signature_time <= self.typical.signature_s;
+        if is_recent { self.typical } else { self.get_timeouts(id, directory) }.signature_s
     }
 
     /// `signers` are the chargers of which a new signature has arrived at `time`.

@@ -71,6 +71,8 @@ fn roads_that_a_backup_lacks_return_with_the_records() {
     cooperative.spread_updates_among(0..4);
     cooperative.restore_office("office", &["backup"]);
     assert_eq!(list_seasons(&cooperative), ["Furka at any time"]);
+    // It must not declare the removed road again.
+    cooperative.call(build_import("Tunnel;V;;;\n", false));
     cooperative.spread_updates_among(0..4);
-    assert_eq!(list_seasons(&cooperative), ["Gorge at any time"]);
+    assert_eq!(list_seasons(&cooperative), ["Gorge at any time", "Tunnel at any time"]);
 }

@@ -97,14 +97,16 @@ impl<'a> Roads<'a> {
 }
 
 impl Office {
-    /// Makes `roads` the declared ones. If the office `may_lack_records`, it also signs those that look unchanged, which
-    /// overrides lost records.
+    /// Each of `roads` replaces the road of its name, and one without valleys withdraws it. If the office
+    /// `may_lack_records`, it also signs those that look unchanged, which overrides lost records.
     pub fn declare_roads(&mut self, roads: &[Road], may_lack_records: bool, time: i64) -> Result<(), OfficeError> {
         if !self.node.get_replica().get_directory().can_write_format(LedgerFormat::VERSION_4) {
             return Err(OfficeError::RoadsNeedFormat);
         }
         let old_roads = Roads::new(self).list_roads();
-        let withdrawn = old_roads.iter().filter(|old| roads.iter().all(|road| road.name != old.name));
+        // Another spelling would remain as a second road.
+        let withdrawn =
+            old_roads.iter().filter(|old| roads.iter().any(|it| it.has_name(&old.name) && it.name != old.name));
         let withdrawn = withdrawn.map(|old| Road { valleys: BTreeSet::new(), ..old.clone() });
         let changed = roads.iter().filter(|road| may_lack_records || !old_roads.contains(road)).cloned();
         self.sign_batch(|office| {
