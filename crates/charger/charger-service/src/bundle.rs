@@ -86,8 +86,9 @@ pub fn export_bundle(
         let lengths = Vec::from_iter(replica.list_log_ids().map(|log| replica.get_held_length(log)));
         let mut writer = SegmentWriter::default();
         for (log, &length) in ChargerId::enumerate(&lengths) {
-            let mut end = 0;
-            for segment in replica.read_segments(log, 0, length) {
+            let start = replica.get_start_length(log);
+            let mut end = start;
+            for segment in replica.read_segments(log, start, length) {
                 writer.write(&segment, 0, 0, true);
                 end = segment.get_end();
                 if writer.count_bytes() >= BATCH_SEGMENT_BYTES {
@@ -98,7 +99,7 @@ pub fn export_bundle(
                 let name = replica.get_directory().format_charger(log);
                 return Err(report_damage(format!("sequence={end} of charger {name}")));
             }
-            summary.entry_count += u64::from(length);
+            summary.entry_count += u64::from(length - start);
             report_progress(summary.entry_count);
         }
         write_value(output, &Item::Segments(writer.take_bytes().into()))?;

@@ -10,7 +10,9 @@ use std::time::Duration;
 use cowbridge_charger::Charger;
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::Founders;
-use cowbridge_node::{DEFAULT_MAX_APPLIED_LOG_COUNT, Disks, Network, SNAPSHOT_FILE, ValleyState, load_identity};
+use cowbridge_node::{
+    DEFAULT_DISK_BUDGET_BYTES, DEFAULT_MAX_APPLIED_LOG_COUNT, Disks, Network, SNAPSHOT_FILE, ValleyState, load_identity,
+};
 use cowbridge_protocol::Release;
 use cowbridge_runtime::{
     CONTACT_TIMEOUT, Limits, QuorumConfig, RuntimeError, StoredOpenings, check_quorum_change, read_toml,
@@ -29,6 +31,7 @@ pub const DEFAULT_LISTEN_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(
 /// The lower bound leaves room for a sale and two summaries of a full roster.
 const WINDOW_BYTES_RANGE: RangeInclusive<u32> = 50_000..=16_000_000;
 const DEFAULT_SESSION_DURATION_S: u32 = 60;
+const MIN_DISK_BUDGET_BYTES: u64 = 10_000;
 const DEFAULT_TRIAL_DURATION_S: u32 = 3_600;
 
 #[derive(Deserialize)]
@@ -49,6 +52,7 @@ struct ConfigFile {
     min_plan_tolerance: Option<u32>,
     one_exchange: Option<bool>,
     max_applied_logs: Option<usize>,
+    disk_budget_bytes: Option<u64>,
     #[serde(default)]
     valley_states: BTreeMap<String, ValleyState>,
     install_releases: Option<bool>,
@@ -85,6 +89,7 @@ pub struct ChargerConfig {
     pub meter: Meter,
     pub quorum: QuorumConfig,
     pub max_applied_log_count: usize,
+    pub disk_budget_bytes: u64,
     /// By the name of the valley.
     pub valley_states: BTreeMap<String, ValleyState>,
     pub installs_releases: bool,
@@ -124,6 +129,10 @@ impl ChargerConfig {
             check_range("window_bytes", file.window_bytes.unwrap_or(DEFAULT_WINDOW_BYTES), WINDOW_BYTES_RANGE)?;
         let trial_duration_s =
             check_range("trial_duration_s", file.trial_duration_s.unwrap_or(DEFAULT_TRIAL_DURATION_S), 0..=86_400)?;
+        let disk_budget_bytes = file.disk_budget_bytes.unwrap_or(DEFAULT_DISK_BUDGET_BYTES);
+        if disk_budget_bytes < MIN_DISK_BUDGET_BYTES {
+            return Err(reject(&format!("disk_budget_bytes={disk_budget_bytes} is below {MIN_DISK_BUDGET_BYTES}")));
+        }
         let base_directory = path.parent().unwrap_or(path);
         let [genesis, data_directory, secure_directory] =
             [file.genesis, file.data_directory, file.secure_directory].map(|path| base_directory.join(path));
@@ -146,6 +155,7 @@ impl ChargerConfig {
                 valley_quorum_sets: file.valley_quorum_sets,
             },
             max_applied_log_count: file.max_applied_logs.unwrap_or(DEFAULT_MAX_APPLIED_LOG_COUNT),
+            disk_budget_bytes,
             valley_states: file.valley_states,
             installs_releases: file.install_releases.unwrap_or(true),
             trial_duration: Duration::from_secs(trial_duration_s.into()),
@@ -172,7 +182,9 @@ impl ChargerConfig {
 
     fn configure_valleys(&self, mut charger: Charger) -> Charger {
         charger.tuning.max_applied_log_count = self.max_applied_log_count;
+        charger.tuning.disk_budget_bytes = self.disk_budget_bytes;
         let node = charger.get_node_mut();
+        node.set_disk_budget_bytes(self.disk_budget_bytes);
         for (name, &state) in &self.valley_states {
             // A valley may enrol later, or its record may have been lost with the data directory.
             if node.get_replica().get_directory().get_valleys().list_valleys().all(|(_, valley)| valley.name != *name) {

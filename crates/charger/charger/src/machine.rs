@@ -97,6 +97,8 @@ enum Job {
     Scrub(ScrubCursor),
     /// Converts logs to the states of their valleys. It yields likewise.
     Conversion,
+    /// Builds valley snapshots, and starts logs from them. It yields likewise.
+    Snapshots,
 }
 
 #[derive(Default)]
@@ -155,6 +157,7 @@ impl Scheduler {
         if is_closed {
             self.push_job(Job::Compaction);
             self.push_job(Job::Conversion);
+            self.push_job(Job::Snapshots);
         }
         self.outputs.push_back(Output::Reply(id, reply));
     }
@@ -208,6 +211,8 @@ impl Charger {
         }
         self.node.set_max_resident_account_count(self.tuning.max_resident_account_count);
         self.node.set_max_applied_log_count(self.tuning.max_applied_log_count);
+        self.node.set_disk_budget_bytes(self.tuning.disk_budget_bytes);
+        self.node.set_min_skipped_entry_count(self.tuning.min_skipped_entry_count);
         let contact = ChargerContact::new(self, window_bytes, time)?;
         let scheduler = &mut self.scheduler;
         scheduler.contact_count += 1;
@@ -280,16 +285,18 @@ impl Charger {
                 self.node.commit(time)?;
                 self.scheduler.push_job(Job::Compaction);
                 self.scheduler.push_job(Job::Conversion);
+                self.scheduler.push_job(Job::Snapshots);
                 false
             }
             Job::Compaction if self.tuning.is_compaction_manual => false,
             Job::Compaction => self.node.run_compaction_step(self.tuning.step_write_bytes, time)?,
             Job::Scrub(cursor) => self.node.scrub_archive(cursor),
             Job::Conversion => self.node.run_conversion_step(),
+            Job::Snapshots => self.node.run_snapshot_step(time)?,
         };
         match job {
             _ if !has_more_steps => {}
-            Job::Scrub(_) | Job::Conversion => self.scheduler.jobs.push_back(job),
+            Job::Scrub(_) | Job::Conversion | Job::Snapshots => self.scheduler.jobs.push_back(job),
             _ => self.scheduler.jobs.push_front(job),
         }
         Ok(())

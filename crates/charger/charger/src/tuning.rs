@@ -16,6 +16,10 @@ pub struct Tuning {
     pub max_resident_account_count: usize,
     /// Logs up to which the charger applies valleys that it need not. With 0 it follows them all.
     pub max_applied_log_count: usize,
+    /// The size of the data directory at which the charger prunes what it may.
+    pub disk_budget_bytes: u64,
+    /// Missing entries of a valley from which on the charger starts from its snapshot instead of waiting for them.
+    pub min_skipped_entry_count: u64,
     /// Leaves compactions to a caller that runs [`cowbridge_node::Node::run_compaction_step`] itself.
     pub is_compaction_manual: bool,
 }
@@ -28,6 +32,8 @@ impl Default for Tuning {
             max_preparatory_count: 12,
             max_resident_account_count: cowbridge_node::DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT,
             max_applied_log_count: cowbridge_node::DEFAULT_MAX_APPLIED_LOG_COUNT,
+            disk_budget_bytes: cowbridge_node::DEFAULT_DISK_BUDGET_BYTES,
+            min_skipped_entry_count: cowbridge_node::DEFAULT_MIN_SKIPPED_ENTRY_COUNT,
             is_compaction_manual: false,
         }
     }

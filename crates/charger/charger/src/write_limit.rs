@@ -51,9 +51,10 @@ impl Charger {
         }
         let length = state.get_length();
         let hash = self.node.get_replica().get_hash(self.id, length).ok_or(Refusal::Recovering)?;
-        let WriteDeficits { state: replayed, deficits } = self
-            .write_deficits
-            .get_or_insert_with(|| WriteDeficits { state: LogState::new(self.id), deficits: HashMap::new() });
+        let WriteDeficits { state: replayed, deficits } = self.write_deficits.get_or_insert_with(|| WriteDeficits {
+            state: self.node.get_replica().find_replay_start(self.id),
+            deficits: HashMap::new(),
+        });
         // If the archive is damaged, the entries that cannot be replayed are skipped, and later ones still count.
         self.node.replay_claim(replayed, Claim { length, hash }, |entry| {
             for posting in entry.postings {

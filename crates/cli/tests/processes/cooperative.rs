@@ -22,6 +22,8 @@ pub struct Cooperative {
     pub processes: BTreeMap<String, ChargerProcess>,
     directory: TempDir,
     reference_count: u32,
+    /// `None` if the processes use the real clock.
+    clock_offset_s: Option<i64>,
 }
 
 pub struct ChargerProcess {
@@ -49,7 +51,12 @@ pub fn wait_until<T>(description: &str, mut poll: impl FnMut() -> Option<T>) -> 
 
 impl Cooperative {
     pub fn create_empty() -> Self {
-        Self { processes: BTreeMap::new(), directory: TempDir::new().unwrap(), reference_count: 0 }
+        Self {
+            processes: BTreeMap::new(),
+            directory: TempDir::new().unwrap(),
+            reference_count: 0,
+            clock_offset_s: None,
+        }
     }
 
     /// Takes all files from a `.tar.gz` archive. No charger is running.
@@ -108,7 +115,19 @@ impl Cooperative {
     pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(BINARY);
         command.current_dir(&self.directory).args(arguments.split_whitespace());
+        if self.clock_offset_s.is_some() {
+            command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
+            command.env("FAKETIME_TIMESTAMP_FILE", self.get_path("clock"));
+            command.envs([("FAKETIME_NO_CACHE", "1"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+        }
         command
+    }
+
+    /// Acts on the processes that start after the first call. Needs `faketime`.
+    pub fn advance_clock(&mut self, duration_s: i64) {
+        let offset_s = *self.clock_offset_s.insert(self.clock_offset_s.unwrap_or(0) + duration_s);
+        fs::write(self.get_path("clock.new"), format!("+{offset_s}\n")).unwrap();
+        fs::rename(self.get_path("clock.new"), self.get_path("clock")).unwrap();
     }
 
     /// Requires success, and returns standard output.

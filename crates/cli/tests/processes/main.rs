@@ -6,6 +6,7 @@ mod cooperative;
 mod getting_started;
 mod installation;
 mod membership;
+mod pruning;
 mod recovery;
 mod release_files;
 mod releases;

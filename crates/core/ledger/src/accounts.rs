@@ -199,6 +199,12 @@ impl Accounts {
         StoredAccounts { table: Some(table.into()), overrides, appended: Vec::new() }.into()
     }
 
+    pub fn relocate_pages(&mut self, relocate: &mut dyn FnMut(PageReference) -> PageReference) {
+        if let Base::Paged(table) = &mut self.base {
+            Arc::make_mut(table).relocate_pages(relocate);
+        }
+    }
+
     fn get_page_table(&self) -> Option<&Arc<PageTable>> {
         if let Base::Paged(table) = &self.base { Some(table) } else { None }
     }

@@ -3,6 +3,7 @@
 mod account;
 mod accounts;
 mod advances;
+mod canonical;
 mod chain;
 mod founders;
 mod prefetch;

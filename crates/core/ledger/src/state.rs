@@ -300,6 +300,11 @@ impl LogState {
         }
     }
 
+    /// Replaces the reference to each page of evicted accounts. The page itself must stay the same.
+    pub fn relocate_pages(&mut self, relocate: &mut dyn FnMut(PageReference) -> PageReference) {
+        self.accounts.relocate_pages(relocate);
+    }
+
     /// Returns the index of the driver's account.
     pub fn find_account(&self, driver: DriverId) -> Option<u32> {
         self.accounts.find_index(driver).map(|index| index as u32)

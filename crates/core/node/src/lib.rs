@@ -24,6 +24,7 @@ mod gossip;
 mod identity;
 mod monitor;
 mod node;
+mod piece_file;
 mod releases;
 mod replica;
 mod store;
@@ -39,10 +40,11 @@ pub use node::{
 };
 pub use releases::InstalledBuild;
 pub use replica::{
-    ARCHIVE_FILE, AccountReporter, AppliedEntry, DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT, LogPrefix, Network, Notice,
-    NoticeKind, PastSession, RecordLookup, Replica, ReportPurpose, ScrubCursor, SessionScan, ValleyState,
+    ARCHIVE_FILE, AccountReporter, AppliedEntry, DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT, DEFAULT_MIN_SKIPPED_ENTRY_COUNT,
+    LogPrefix, Network, Notice, NoticeKind, PastSession, RecordLookup, Replica, ReportPurpose,
+    SNAPSHOT_INTERVAL_ROUNDS, ScrubCursor, SessionScan, VALLEY_SNAPSHOT_FILE, ValleyState,
 };
 pub use store::{
-    JOURNAL_FILE, SNAPSHOT_FILE, Statistics, StoreCheck, StoreCheckError, WRITE_ONLY_FILES, compute_max_journal_bytes,
-    load_identity, provision_identity,
+    DEFAULT_DISK_BUDGET_BYTES, JOURNAL_FILE, SNAPSHOT_FILE, Statistics, StoreCheck, StoreCheckError, WRITE_ONLY_FILES,
+    compute_max_journal_bytes, load_identity, provision_identity,
 };

@@ -136,6 +136,7 @@ pub enum Stream {
     Openings = 3,
     Accusation = 4,
     ReplacedKey = 5,
+    Snapshot = 6,
     TransferList = 7,
 }
 

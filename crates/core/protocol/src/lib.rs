@@ -6,6 +6,7 @@ mod abandonment;
 mod account_report;
 mod annex;
 mod ans;
+mod backup_watermark;
 mod bits;
 mod block_hash;
 mod cache;
@@ -57,6 +58,7 @@ mod stream_item;
 mod top_up;
 mod transfer_list;
 mod validator_plan;
+mod valley_snapshot;
 mod valleys;
 mod value_pool;
 
@@ -65,6 +67,7 @@ pub use account_report::{
     AccountRow, AccountRows, EntryId, GrantList, GrantTotals, IncomingTransfer, MAX_LISTED_GRANT_COUNT,
 };
 pub use annex::{Annex, GrantValue};
+pub use backup_watermark::BackupWatermark;
 pub use cache::SharedCache;
 pub use certificate::{Certificate, CheckpointSignature, WireCertificate};
 pub use channel::{
@@ -91,7 +94,7 @@ pub use operations_reader::OperationsReader;
 pub use outages::{Outage, OutageCause, OutageRecall, Outages};
 pub use prefetch::{PrefetchDepth, prefetch_slice, prefetch_value};
 pub use proof::{Accusation, Attestation, ClaimPair, Evidence, MAX_PROOF_BYTES, Path, Proof, Role};
-pub use publication::{PieceTree, Publication, PublishedFile, RELEASE_PIECE_BYTES, ReleasePiece};
+pub use publication::{FileDigest, PieceTree, Publication, PublishedFile, RELEASE_PIECE_BYTES, ReleasePiece};
 pub use receipt::{Receipt, ReceiptCommitment, ReceiptTerms};
 pub use record::{
     Allowance, AllowanceBudget, AllowanceTerms, FOUNDING_NUMBERS, Grant, GrantKind, PrivateRecord, PublicRecord,
@@ -117,6 +120,7 @@ pub use top_up::{
 };
 pub use transfer_list::{ListedItem, ListedKind, TransferList, decode_listed_items};
 pub use validator_plan::{Closure, ValidatorPlan, ValidatorPlans, ValidatorPolicy, ValidatorPolicyChange};
+pub use valley_snapshot::{MAX_VALLEY_SNAPSHOT_BYTES, SnapshotDescriptor, SnapshotScope};
 pub use valleys::{Valley, ValleyIndex, Valleys};
 pub use value_pool::PoolSlot;
 

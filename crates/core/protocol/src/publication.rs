@@ -29,6 +29,14 @@ pub struct PublishedFile {
     pub root: Hash,
 }
 
+/// What a party needs to verify the pieces of a file: a release, or a valley's snapshot.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct FileDigest {
+    pub size: u32,
+    /// Of the file's [`PieceTree`].
+    pub root: Hash,
+}
+
 /// The bytes of a file from `index * RELEASE_PIECE_BYTES` on, with a Merkle proof.
 #[derive(Clone, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct ReleasePiece {
@@ -75,8 +83,22 @@ impl Publication {
 }
 
 impl PublishedFile {
+    pub fn get_digest(&self) -> FileDigest {
+        FileDigest { size: self.size, root: self.root }
+    }
+
+    pub fn count_pieces(&self) -> u32 {
+        self.get_digest().count_pieces()
+    }
+}
+
+impl FileDigest {
     pub fn count_pieces(&self) -> u32 {
         self.size.div_ceil(RELEASE_PIECE_BYTES as u32)
+    }
+
+    pub fn count_proof_hashes(&self) -> usize {
+        self.count_pieces().next_power_of_two().ilog2() as usize
     }
 
     pub fn contains_piece(&self, piece: &ReleasePiece) -> bool {
@@ -87,7 +109,7 @@ impl PublishedFile {
             && piece.index < self.count_pieces()
             && piece.bytes.len()
                 == RELEASE_PIECE_BYTES.min(self.size as usize - piece.index as usize * RELEASE_PIECE_BYTES)
-            && piece.proof.len() == self.count_pieces().next_power_of_two().ilog2() as usize
+            && piece.proof.len() == self.count_proof_hashes()
             && piece.proof.iter().enumerate().fold(hash_leaf(&piece.bytes), compute_parent) == self.root
     }
 }
@@ -131,14 +153,8 @@ mod tests {
         ];
         for size in [1, RELEASE_PIECE_BYTES, RELEASE_PIECE_BYTES + 1, 5 * RELEASE_PIECE_BYTES - 7] {
             let bytes = Vec::from_iter((0..size).map(|offset| (offset % 251) as u8));
-            let (tree, version) = (PieceTree::new(&bytes), SoftwareVersion([1, 0, 0]));
-            let file = PublishedFile {
-                version,
-                target: String::new(),
-                base_hash: None,
-                size: size as u32,
-                root: tree.get_root(),
-            };
+            let tree = PieceTree::new(&bytes);
+            let file = FileDigest { size: size as u32, root: tree.get_root() };
             assert!(tree.list_pieces().flat_map(|piece| piece.bytes).eq(bytes.iter().copied()));
             for piece in tree.list_pieces() {
                 assert!(file.contains_piece(&piece), "size={size}, index={}", piece.index);

@@ -272,6 +272,8 @@ pub enum PrivateRecord {
     ChangeValidatorPolicy(ValidatorPolicyChange),
     /// From format 4. Only the office reads it.
     DeclareRoad(crate::RoadDeclaration),
+    /// From format 4. The highest record number stands.
+    BackupWatermark(crate::BackupWatermark),
 }
 
 /// The limits within which the office may resize rescue allowances by itself.

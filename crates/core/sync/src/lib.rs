@@ -29,6 +29,7 @@ mod release_exchange;
 mod sale;
 mod sender;
 mod session;
+mod snapshot_exchange;
 mod statement_cache;
 mod statement_queue;
 mod summary;
@@ -62,6 +63,9 @@ pub use release_exchange::{MissingPieces, ReleaseInventory, verify_release_piece
 pub use sale::{ChannelOffer, Customer, Offer, OrderResult, Payment, Purchase, Refusal};
 pub use sender::Sender;
 pub use session::{SessionPhase, SessionProgress, SessionStatus, StopRequest};
+pub use snapshot_exchange::{
+    MAX_SNAPSHOT_REQUEST_COUNT, SNAPSHOT_WIRE_VERSION, SnapshotRequest, verify_snapshot_piece,
+};
 pub use statement_cache::{Insertion, StatementCache, StatementPosition};
 pub use statement_queue::StatementQueue;
 pub use summary::{

@@ -109,6 +109,9 @@ pub enum Message {
     Checkpoint(CheckpointUpdate),
     /// Follows the certificate that commits to the list, unless the receiver holds that.
     TransferUpdate(TransferUpdate),
+    /// Precedes the summary of either end, unless it would be empty.
+    SnapshotRequests(Vec<crate::SnapshotRequest>),
+    SnapshotPiece(Arc<ReleasePiece>),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -157,12 +160,13 @@ impl Message {
             | Self::KeyPositions(_)
             | Self::Shortfall(_)
             | Self::TransientShortfall(_)
+            | Self::SnapshotRequests(_)
             | Self::RecordRequest(_) => Item::Summary,
             Self::Statement(_) | Self::CodedStatement(_) => Item::Statements,
             Self::CheckpointPositions(_) | Self::Checkpoint(_) | Self::TransferUpdate(_) => Item::Checkpoints,
             Self::Records(_) | Self::KeyDelivery(_) => Item::Records,
             Self::Segments(_) | Self::ReissuedSegments(_) => Item::Segments,
-            Self::ReleaseInventory(_) | Self::ReleasePiece(_) => Item::Releases,
+            Self::ReleaseInventory(_) | Self::ReleasePiece(_) | Self::SnapshotPiece(_) => Item::Releases,
         }
     }
 }

@@ -15,7 +15,7 @@ impl Share {
     pub const HALF: Self = Self::new(1, 2);
     const NONE: Self = Self::new(0, 1);
 
-    const fn new(numerator: usize, denominator: usize) -> Self {
+    pub(crate) const fn new(numerator: usize, denominator: usize) -> Self {
         Self { numerator, denominator }
     }
 

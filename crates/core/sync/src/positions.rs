@@ -19,7 +19,8 @@ pub struct LogPosition {
     pub end: u32,
     /// Of the hash at `end`.
     pub fingerprint: u8,
-    /// A charger takes no more entries of this log: it is convicted, or far ahead of its votes. It still takes authorizations.
+    /// A charger takes no more entries of this log: it is convicted, far ahead of its votes, or about to start from a
+    /// snapshot. It still takes authorizations.
     pub is_closed: bool,
     /// A charger votes on this log, or relays it to those that do.
     pub requests_authorizations: bool,

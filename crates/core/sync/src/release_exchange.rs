@@ -30,15 +30,27 @@ pub struct MissingPieces {
 impl MissingPieces {
     /// Returns `None` if `file` is complete.
     pub fn new(file: &PublishedFile, is_held: impl Fn(u32) -> bool) -> Option<Self> {
-        let mut bitmap = Vec::new();
-        for index in (0..file.count_pieces()).filter(|&index| !is_held(index)) {
-            bitmap.resize(index as usize / 8 + 1, 0);
-            bitmap[index as usize / 8] |= 1 << (index % 8);
-        }
-        (!bitmap.is_empty()).then_some(Self { root: file.root, bitmap })
+        Self::from_indexes(file.root, (0..file.count_pieces()).filter(|&index| !is_held(index)))
     }
 
-    fn contains_index(&self, index: u32) -> bool {
+    /// Returns `None` without any `indexes`.
+    pub fn from_indexes(root: Hash, indexes: impl IntoIterator<Item = u32>) -> Option<Self> {
+        let mut bitmap = Vec::new();
+        for index in indexes {
+            bitmap.resize(bitmap.len().max(index as usize / 8 + 1), 0);
+            bitmap[index as usize / 8] |= 1 << (index % 8);
+        }
+        (!bitmap.is_empty()).then_some(Self { root, bitmap })
+    }
+
+    /// Lists the indexes below `piece_count`, from one that `salt` selects, so that peers get different pieces.
+    pub fn list_indexes(&self, piece_count: u32, salt: &Salt) -> Vec<u32> {
+        let mut indexes = Vec::from_iter((0..piece_count).filter(|&index| self.contains_index(index)));
+        salt.rotate_items(&mut indexes);
+        indexes
+    }
+
+    pub fn contains_index(&self, index: u32) -> bool {
         self.bitmap.get(index as usize / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
     }
 }
@@ -68,8 +80,7 @@ impl ReleaseInventory {
     ) {
         for missing in self.list_files() {
             let Some(file) = publication.find_file(&missing.root) else { continue };
-            let mut indexes = Vec::from_iter((0..file.count_pieces()).filter(|&index| missing.contains_index(index)));
-            salt.rotate_items(&mut indexes);
+            let indexes = missing.list_indexes(file.count_pieces(), salt);
             for piece in indexes.into_iter().filter_map(|index| read_piece(file, index)) {
                 if !link.try_send(&Message::ReleasePiece(piece), MAX_PHONE_INVENTORY_BYTES) {
                     return;
@@ -83,7 +94,7 @@ impl ReleaseInventory {
 /// that it has verified, so an invalid proof is an error.
 pub fn verify_release_piece(publication: &Publication, piece: &ReleasePiece) -> Result<bool, ContactError> {
     match publication.find_file(&piece.root) {
-        Some(file) if !file.contains_piece(piece) => {
+        Some(file) if !file.get_digest().contains_piece(piece) => {
             Err(ContactError::Protocol("a release piece has an invalid proof"))
         }
         file => Ok(file.is_some()),

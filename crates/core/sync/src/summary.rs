@@ -111,6 +111,8 @@ pub struct Summary {
     pub keys: Vec<KeyPosition>,
     /// Likewise. `None` if the peer has not sent that message.
     pub checkpoints: Option<Vec<CheckpointPosition>>,
+    /// Likewise in a message of its own.
+    pub snapshot_requests: Vec<crate::SnapshotRequest>,
     pub extensions: Extensions,
 }
 
@@ -259,6 +261,7 @@ impl Summary {
             needed_records: decode_runs(&wire.needed_records)?,
             keys: Vec::new(),
             checkpoints: None,
+            snapshot_requests: Vec::new(),
         })
     }
 }

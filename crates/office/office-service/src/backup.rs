@@ -11,6 +11,7 @@ use cowbridge_runtime::{FileFormat, PortableFile, create_empty_directory, write_
 use cowbridge_storage::FileDisk;
 use serde::{Deserialize, Serialize};
 
+use crate::backup_verification::{advance_watermark, verify_copy};
 use crate::charger_keys::ISSUED_DIRECTORY;
 use crate::directory::{DATA_DIRECTORY, DATABASE_FILE, GENESIS_FILE, ROSTER_FILE, TREASURY_DIRECTORY};
 use crate::key_backup::{FileCipher, Secrets, find_unseen_passphrase};
@@ -110,7 +111,8 @@ fn write_encrypted_files(context: &Context, target: &Path) -> anyhow::Result<Vec
     let (source, cipher) = (&context.directory.path, FileCipher::new(context.books.office.get_node().get_identity()));
     let encrypt_file = |source: &Path, file: &Path| {
         let file = file.with_added_extension(ENCRYPTED_EXTENSION);
-        cipher.encrypt_file(source, &target.join(&file)).map(|()| file)
+        cipher.encrypt_file(source, &target.join(&file))?;
+        verify_copy(&cipher, source, &target.join(&file)).map(|()| file)
     };
     let files = prepare_files(source, target, &[DATA_DIRECTORY, ISSUED_DIRECTORY])?;
     let mut files = files.iter().map(|file| encrypt_file(&source.join(file), file)).collect::<Result<Vec<_>, _>>()?;
@@ -169,7 +171,12 @@ impl Command for BackUp {
     type Output = Option<String>;
 
     fn run(self, context: &mut Context) -> anyhow::Result<Option<String>> {
-        self.write_backup(context, false)
+        let unseen_passphrase = self.write_backup(context, false)?;
+        // The backup is complete. Without a new watermark, chargers merely keep more.
+        if let Err(error) = advance_watermark(context) {
+            tracing::warn!(error = format!("{error:#}"), "cannot tell the chargers of this backup");
+        }
+        Ok(unseen_passphrase)
     }
 }
 

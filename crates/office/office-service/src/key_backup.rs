@@ -102,7 +102,7 @@ impl FileCipher {
         result.with_context(|| format!("cannot copy {}", source.display()))
     }
 
-    pub fn decrypt_file(&self, source: &Path, target: &mut File) -> anyhow::Result<()> {
+    pub fn decrypt_file(&self, source: &Path, target: &mut impl Write) -> anyhow::Result<()> {
         let mut input = Decryptor::new_buffered(open_buffered(source)?)?.decrypt(once(&self.decryption_key as _))?;
         let mut output = BufWriter::with_capacity(BUFFER_BYTES, target);
         io::copy(&mut input, &mut output)?;

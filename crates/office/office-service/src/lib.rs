@@ -18,6 +18,7 @@ pub mod app_config;
 mod audit_log;
 pub mod audit_view;
 pub mod backup;
+mod backup_verification;
 pub mod bank;
 pub mod bank_decisions;
 mod bookkeeper;

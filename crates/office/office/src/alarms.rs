@@ -28,6 +28,7 @@ pub enum AlarmKind {
     ToleranceReduced,
     OfficeHeld,
     RestoreUnfinished,
+    BackupTooOld,
     GrantsOwed,
     DutyFailed,
     PaidTwice,
@@ -47,6 +48,7 @@ impl AlarmKind {
             self,
             Self::OfficeHeld
                 | Self::RestoreUnfinished
+                | Self::BackupTooOld
                 | Self::GrantsOwed
                 | Self::DutyFailed
                 | Self::PaidTwice
@@ -231,6 +233,7 @@ impl<'a> AlarmMonitor<'a> {
         alarms.extend(find_cut_off_alarm(&rows, &statuses));
         alarms.extend(self.list_road_alarms(&statuses));
         alarms.extend(self.list_overdue_alarms(&statuses));
+        alarms.extend(self.office.find_watermark_alarm());
         for row in rows {
             alarms.extend(find_weakening_alarm(&row));
             alarms.extend(list_replacement_alarms(&row));

@@ -44,6 +44,7 @@ mod stopped_log;
 mod text;
 mod time_witnesses;
 mod validators;
+mod watermarks;
 
 pub use abandoned_logs::{AbandonedLogs, LogEnding};
 pub use accounts::{AccountKeys, AccountReader, Revocation};
@@ -83,3 +84,4 @@ pub use settlement::{SettlementReport, Settlements};
 pub use signing::{Committed, EpochLease};
 pub use text::{normalize_identifier, normalize_text};
 pub use validators::{PlanPublisher, ValidatorSets, ValleyValidators};
+pub use watermarks::Watermarks;

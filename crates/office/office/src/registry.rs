@@ -263,7 +263,7 @@ impl Registry {
                 }
             }
             Some(PrivateRecord::Allowance(allowance)) => apply_allowance(&mut self.allowances, number, &allowance),
-            Some(PrivateRecord::WriteOff { .. }) | None => {}
+            Some(PrivateRecord::WriteOff { .. } | PrivateRecord::BackupWatermark(_)) | None => {}
         }
         if !self.deferred.contains_key(&number) {
             self.applied.push(number);

@@ -3,7 +3,7 @@
 use cowbridge_protocol::{ChargerId, Receipt, ReceiptTerms, StatementBatch};
 use cowbridge_sync::{
     CheckpointPosition, ContactError, KeyPosition, Link, MAX_RECEIPT_QUERY_COUNT, Message, Peer, ReceiptStatus, Salt,
-    Shortfall, Summary, check_invalid_signature_count, tolerate_unknown_charger,
+    Shortfall, SnapshotRequest, Summary, check_invalid_signature_count, tolerate_unknown_charger,
 };
 
 use serde_bytes::ByteBuf;
@@ -37,6 +37,7 @@ pub(crate) struct PhoneGossip {
     peer_keys: Vec<KeyPosition>,
     peer_checkpoints: Option<Vec<CheckpointPosition>>,
     peer_shortfall: Shortfall,
+    peer_snapshots: Vec<SnapshotRequest>,
     /// The lists of segments that have come ahead of a receipt.
     receipted_lists: Vec<ByteBuf>,
     unverified_statements: StatementBatch,
@@ -58,6 +59,7 @@ impl PhoneGossip {
             peer_keys: Vec::new(),
             peer_checkpoints: None,
             peer_shortfall: Shortfall::default(),
+            peer_snapshots: Vec::new(),
             receipted_lists: Vec::new(),
             unverified_statements: StatementBatch::default(),
             invalid_signature_count: 0,
@@ -125,6 +127,9 @@ impl PhoneGossip {
             (Phase::Summary, Message::KeyPositions(keys)) => self.peer_keys = KeyPosition::check_limits(keys)?,
             (Phase::Summary, Message::CheckpointPositions(positions)) => self.peer_checkpoints = Some(positions),
             (Phase::Summary, Message::Shortfall(shortfall)) => self.peer_shortfall = shortfall.check_limits()?,
+            (Phase::Summary, Message::SnapshotRequests(requests)) => {
+                self.peer_snapshots = SnapshotRequest::check_limits(requests)?
+            }
             (Phase::Summary, Message::Summary(wire)) => {
                 phone.finish_loading_relay()?;
                 phone.apply_finality_claims(self.charger, &mut self.claimed_receipts)?;
@@ -132,6 +137,7 @@ impl PhoneGossip {
                 let summary = Summary {
                     keys: std::mem::take(&mut self.peer_keys),
                     checkpoints: self.peer_checkpoints.take(),
+                    snapshot_requests: std::mem::take(&mut self.peer_snapshots),
                     ..summary
                 };
                 phone.record_installations(|charger| summary.get_log(charger).end > 0)?;
@@ -174,6 +180,7 @@ impl PhoneGossip {
             (Phase::Download, Message::TransferUpdate(update)) => {
                 phone.relay.checkpoints.cache.receive_transfer_update(&update, &phone.region.directory)?
             }
+            (Phase::Download, Message::SnapshotPiece(piece)) => phone.relay.snapshots.receive_piece(piece)?,
             (Phase::Download, Message::KeyDelivery(delivery)) => phone.receive_key_delivery(delivery)?,
             (Phase::Download, Message::ReleaseInventory(inventory)) => {
                 phone.relay.releases.answer_inventory(

@@ -38,6 +38,7 @@ mod reserve;
 mod sale;
 mod schedule;
 mod sessions;
+mod snapshot_cache;
 mod upload;
 mod upload_plan;
 mod usual_chargers;

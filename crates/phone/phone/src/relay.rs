@@ -13,6 +13,7 @@ use crate::evidence_cache::EvidenceCache;
 use crate::record_cache::RecordCache;
 use crate::relay_store::RelayStore;
 use crate::release_cache::ReleaseCache;
+use crate::snapshot_cache::SnapshotCache;
 use crate::visits::Visits;
 
 /// With statements, evidence and branches, a cache of the default limits stays below 34 MB.
@@ -66,6 +67,7 @@ pub(crate) struct Relay {
     pub checkpoints: CheckpointRelay,
     pub evidence: EvidenceCache,
     pub releases: ReleaseCache,
+    pub snapshots: SnapshotCache,
     pub visits: Visits,
     pub store: RelayStore,
     /// See [`Summary::partition`](cowbridge_sync::Summary::partition).

@@ -86,6 +86,9 @@ impl Relay {
         sender.limit_bytes(LIMITS.history_requests.scale_bytes(window_bytes), |sender| {
             request.iter().chain(&report).for_each(|message| _ = sender.send_message(message));
         });
+        if !is_bandwidth_limited {
+            self.snapshots.send_requests(&mut sender, recipient, time);
+        }
         let lacking: RecordSet = summary.records.gaps(&(0..RecordNumber::MAX)).collect();
         let (mut records, budget_bytes) = (summary.records.clone(), LIMITS.urgent_records.scale_bytes(window_bytes));
         let read_urgent = |number| self.records.get_urgent_record(number);
@@ -157,6 +160,7 @@ impl Relay {
                 }
             });
         }
+        self.snapshots.answer_requests(&mut sender, recipient, &self.checkpoints.cache, time);
         sender.finish();
         kept_chains.into_iter().for_each(|chains| self.chains = chains);
         let sent_counts = lengths.iter().zip(&summary.logs).map(|(length, position)| length - position.end);

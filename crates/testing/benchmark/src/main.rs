@@ -8,6 +8,7 @@ mod origin;
 mod recovery;
 mod roofline;
 mod service;
+mod snapshots;
 mod validators;
 mod worker;
 mod world;
@@ -74,6 +75,9 @@ struct Arguments {
     /// and a latency round.
     #[arg(long)]
     recovery: bool,
+    /// Replaces the charger's default disk budget.
+    #[arg(long)]
+    disk_budget_bytes: Option<u64>,
     /// The program that runs the service.
     #[arg(long, default_value = "target/release/cowbridge")]
     cowbridge: PathBuf,
@@ -120,6 +124,10 @@ fn main() -> Result<()> {
     }
     let phone_disks = (0..VISITOR_COUNT).map(|visitor| world.create_phone_disk(visitor)).collect();
     let config_path = world.install_charger(arguments.app_fixture.as_deref().unwrap_or(directory.path()))?;
+    if let Some(byte_count) = arguments.disk_budget_bytes {
+        let config = std::fs::read_to_string(&config_path)?;
+        std::fs::write(&config_path, format!("disk_budget_bytes = {byte_count}\n{config}"))?;
+    }
     let mut benchmark = Benchmark { arguments, config_path, costs, world, phone_disks };
     benchmark.import_history()?;
     let mut worker = benchmark.spawn_worker()?;
@@ -164,6 +172,18 @@ impl Benchmark {
             inspection.account_count,
             inspection.resident_account_count,
             worker.process.read_peak_memory_mb()?,
+        );
+        let compute_mean_mb = |get_bytes: fn(&(u32, u32)) -> u32| {
+            let sizes = &inspection.snapshot_sizes;
+            sizes.iter().map(|size| f64::from(get_bytes(size))).sum::<f64>() / sizes.len().max(1) as f64 / 1e6
+        };
+        println!(
+            "pruning: peak_data_mb={:.0} pruned_entries={} snapshots={} mean_logs_mb={:.1} mean_mb={:.1}",
+            inspection.peak_data_bytes as f64 / 1e6,
+            inspection.pruned_entry_count,
+            inspection.snapshot_sizes.len(),
+            compute_mean_mb(|size| size.0),
+            compute_mean_mb(|size| size.1),
         );
         Ok(())
     }

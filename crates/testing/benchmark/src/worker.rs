@@ -17,6 +17,8 @@ use cpu_time::ProcessTime;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::snapshots::{SnapshotSigner, measure_snapshots};
+
 /// As the TCP transport reads.
 const STEP_BYTES: usize = 32 * 1_024;
 
@@ -49,6 +51,11 @@ pub struct Inspection {
     pub learned_bytes: u64,
     pub learned_statement_bytes: u64,
     pub data_bytes: u64,
+    /// During the imports.
+    pub peak_data_bytes: u64,
+    pub pruned_entry_count: u64,
+    /// See [`measure_snapshots`].
+    pub snapshot_sizes: Vec<(u32, u32)>,
 }
 
 fn write_value(output: &mut impl Write, value: &impl Serialize) -> Result<()> {
@@ -70,11 +77,15 @@ fn read_value<T: DeserializeOwned>(input: &mut impl Read) -> Result<T> {
 pub fn serve_requests(config_path: &Path) -> Result<()> {
     cowbridge_runtime::disable_huge_pages();
     let (mut charger, mut contact) = (ChargerConfig::read(config_path)?.open_charger()?, None);
+    let (mut signer, mut peak_data_bytes) = (SnapshotSigner::default(), 0);
     loop {
         let (time, request): (i64, Request) = read_value(&mut std::io::stdin())?;
         let (cpu_start, mut outputs, mut longest_step) = (ProcessTime::now(), Vec::new(), Duration::ZERO);
         match request {
-            Request::Import(messages) => import_messages(charger.get_node_mut(), messages, time)?,
+            Request::Import(messages) => {
+                peak_data_bytes = peak_data_bytes.max(import_messages(charger.get_node_mut(), messages, time)?);
+                signer.sign_if_due(charger.get_node_mut(), time)?;
+            }
             Request::Connect => {
                 for session in Vec::from_iter(charger.list_open_sessions().copied()) {
                     charger.close_session(session.sequence, session.paid_wh, time)?;
@@ -90,7 +101,7 @@ pub fn serve_requests(config_path: &Path) -> Result<()> {
                     outputs.push(reply?.bytes);
                 }
             }
-            Request::Inspect => outputs.push(encode(&inspect_node(charger.get_node())?)),
+            Request::Inspect => outputs.push(encode(&inspect_node(charger.get_node(), peak_data_bytes)?)),
         }
         // The service writes each output to its socket as it is, so joining them is not the charger's work.
         let cpu_time = cpu_start.elapsed();
@@ -108,7 +119,8 @@ fn run_until_idle(charger: &mut Charger, time: i64) -> Result<Duration> {
     Ok(longest_step)
 }
 
-fn import_messages(node: &mut Node, messages: Vec<Message>, time: i64) -> Result<()> {
+/// Returns the greatest size of the data directory.
+fn import_messages(node: &mut Node, messages: Vec<Message>, time: i64) -> Result<u64> {
     for message in messages {
         match message {
             Message::Records(records) => ensure!(node.receive_records(records, time)? == 0, "a record run is invalid"),
@@ -120,11 +132,14 @@ fn import_messages(node: &mut Node, messages: Vec<Message>, time: i64) -> Result
     // In steps, as after a contact. A compaction in one step would raise the peak memory.
     node.defer_compaction();
     node.commit(time)?;
-    while node.run_compaction_step(Tuning::default().step_write_bytes, time)? {}
-    Ok(())
+    let mut peak_bytes = node.get_status().data_bytes;
+    while node.run_compaction_step(Tuning::default().step_write_bytes, time)? {
+        peak_bytes = peak_bytes.max(node.get_status().data_bytes);
+    }
+    Ok(peak_bytes)
 }
 
-fn inspect_node(node: &Node) -> Result<Inspection> {
+fn inspect_node(node: &Node, peak_data_bytes: u64) -> Result<Inspection> {
     let (replica, status) = (node.get_replica(), node.get_status());
     ensure!(status.convicted.is_empty(), "the generator wrote invalid entries: convicted={:?}", status.convicted);
     Ok(Inspection {
@@ -136,11 +151,15 @@ fn inspect_node(node: &Node) -> Result<Inspection> {
             .map(|prefix| prefix.count_accounts())
             .sum(),
         resident_account_count: replica.count_resident_accounts(),
-        record_count: status.record_count,
+        // The charger may have pruned the earliest ones.
+        record_count: replica.get_held_records().first().map_or(0, |run| run.end as u32),
         written_bytes: status.statistics.written_bytes,
         learned_bytes: status.statistics.sum_learned_bytes(),
         learned_statement_bytes: status.statistics.learned_statement_bytes,
         data_bytes: status.data_bytes,
+        peak_data_bytes,
+        pruned_entry_count: replica.list_log_ids().map(|log| u64::from(replica.get_start_length(log))).sum(),
+        snapshot_sizes: measure_snapshots(node),
     })
 }
 

@@ -12,7 +12,7 @@ use cowbridge_protocol::*;
 use cowbridge_sync::{
     CheckpointPosition, CheckpointSubject, CheckpointUpdate, Customer, HeldCheckpoint, KeyDelivery, LinkBinding,
     LogPosition, Message, MissingPieces, Offer, Payment, Peer, RecordRanges, RecordRequest, RecordSet, Refusal,
-    ReleaseInventory, Salt, Shortfall, Summary, TransferUpdate, pack_records,
+    ReleaseInventory, Salt, Shortfall, SnapshotRequest, Summary, TransferUpdate, pack_records,
 };
 use serde_json::{Value, json};
 
@@ -273,6 +273,7 @@ fn build_vectors() -> Vec<Value> {
     let request = RecordRequest { optional_records: records, public_records: Some(RecordRanges::default()) };
     vectors.add_vector("message: record request", &request, encode(&Message::RecordRequest(request.clone())));
     add_checkpoint_vectors(&mut vectors, &directory, &charger_key, entry_hash);
+    add_snapshot_vectors(&mut vectors);
     vectors.0
 }
 
@@ -310,6 +311,37 @@ fn add_checkpoint_vectors(vectors: &mut Vectors, directory: &Directory, charger_
     vectors.add_vector("commitment", "the list above", encode(&list.compute_commitment()));
     let proposer = Checkpoint::select_proposer("north", 2, ChargerId::range(0..100));
     vectors.add_vector("proposer of a round", "valley north, round 2, validators 0 to 99", encode(&proposer.unwrap()));
+}
+
+fn add_snapshot_vectors(vectors: &mut Vectors) {
+    let watermark =
+        BackupWatermark { backup_time: 1_800_000_000, block_counts: vec![3, 0], records: vec![0..70, 128..130] };
+    let record = PrivateRecord::BackupWatermark(watermark);
+    vectors.add_vector("body of a backup watermark", &record, encode(&record));
+    let (log, tree) = (ChargerId(0), PieceTree::new(&[7; RELEASE_PIECE_BYTES + 3]));
+    let descriptor = SnapshotDescriptor {
+        scope: SnapshotScope { round: 70, lengths: vec![(log, 130)], record_end: 70, records_digest: [6; 8] },
+        log_bytes: 900,
+        file: FileDigest { size: 16_387, root: tree.get_root() },
+    };
+    let checkpoint = Checkpoint {
+        valley: "north".into(),
+        plan: PlanId::Founding,
+        round: 72,
+        proposer: log,
+        heads: vec![CheckpointHead { log, prefix: CertifiedPrefix { length: 140, next_plan: PlanId::Founding } }],
+        heads_digest: [0; _],
+        commitments: Vec::new(),
+    };
+    vectors.add_vector(
+        "commitment to a valley snapshot",
+        &descriptor,
+        encode(&descriptor.to_commitment(&checkpoint).unwrap()),
+    );
+    let request =
+        SnapshotRequest { missing: MissingPieces::from_indexes(tree.get_root(), [1]).unwrap(), relay_days: 60 };
+    vectors.add_message("request for piece 1 of that snapshot", Message::SnapshotRequests(vec![request]));
+    vectors.add_message("that piece", Message::SnapshotPiece(tree.list_pieces().nth(1).unwrap().into()));
 }
 
 #[test]

@@ -221,7 +221,7 @@ impl ReplicaReport {
         let (tampered_logs, mut late_rows) = (scope.list_tampered_logs(replica), Vec::new());
         for &log in tampered_logs.iter().filter(|&&log| replica.get_processed_length(log) > get_common_length(log)) {
             // If the archive is damaged, `check` reports the missing rows.
-            replica.replay_final_entries(&mut LogState::new(log), |entry| {
+            replica.replay_final_entries(&mut replica.find_replay_start(log), |entry| {
                 if entry.sequence >= get_common_length(log) {
                     late_rows.extend(list_ledger_rows(&entry, |driver| Some(driver.0)));
                 }

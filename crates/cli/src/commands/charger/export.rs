@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 use cowbridge_charger_service::{ChargerConfig, export_bundle, query_live_state};
-use cowbridge_ledger::{LogState, PostingKind};
+use cowbridge_ledger::PostingKind;
 use cowbridge_node::{AppliedEntry, Replica};
 use cowbridge_runtime::{RuntimeError, write_output_file};
 use cowbridge_tables::{OrEmpty, TableWriter};
@@ -23,8 +23,8 @@ pub struct Arguments {
     /// Write the final ledger as CSV, with one row per operation
     #[arg(long, value_name = "FILE", group = "output")]
     ledger: Option<PathBuf>,
-    /// Write the ledger even if final entries wait for a record or transfer which their log cites, or a valley is only
-    /// certified, and omit those
+    /// Write the ledger even if final entries wait for a record or transfer which their log cites, a valley is only
+    /// certified, or old entries are pruned, and omit those
     #[arg(long, conflicts_with = "bundle")]
     allow_incomplete: bool,
     /// Write the encrypted history for `charger import` at another charger
@@ -39,7 +39,13 @@ pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Resu
     let charger = config.inspect_charger()?;
     let (node, status) = (charger.get_node(), charger.get_node().get_status());
     let omitted_valleys = node.list_omitted_valleys().join(", ");
+    let replica = node.get_replica();
     if let Some(path) = &arguments.ledger {
+        ensure!(
+            arguments.allow_incomplete || replica.list_log_ids().all(|log| replica.has_whole_history(log)),
+            "this charger has pruned old entries or records, or has started from a snapshot, so the ledger would be \
+             incomplete; export at the office, or pass --allow-incomplete"
+        );
         let log_count = status.recovering_log_count;
         ensure!(log_count == 0, "{log_count} logs are behind the rollback guard, so the ledger would be incomplete");
         ensure!(
@@ -47,11 +53,11 @@ pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Resu
             "this charger has only certificates for the latest entries of {omitted_valleys}, so the ledger would be \
              incomplete; export at another charger, or pass --allow-incomplete"
         );
-        let (progress, mut entry_count) = (ProgressBar::new(status.final_entry_count), 0);
+        let (progress, mut entry_count, mut pruned_count) = (ProgressBar::new(status.final_entry_count), 0, 0);
         let write_output = |output: &mut dyn Write| {
-            entry_count = write_ledger(node.get_replica(), output, &progress)?;
+            (entry_count, pruned_count) = write_ledger(replica, output, &progress)?;
             // After a disk fault, an earlier export may have had these entries. Only the replay of a followed log finds them.
-            check_omitted_entries(status.final_entry_count - entry_count, arguments.allow_incomplete)
+            check_omitted_entries(status.final_entry_count - entry_count - pruned_count, arguments.allow_incomplete)
         };
         check_omitted_entries(status.waiting_entry_count, arguments.allow_incomplete)?;
         write_output_file(path, write_output).map_err(|error| {
@@ -64,7 +70,10 @@ pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Resu
             }
         })?;
         progress.finish_and_clear();
-        if let unapplied_count @ 1.. = status.final_entry_count - entry_count {
+        if pruned_count > 0 {
+            eprintln!("Left out {pruned_count} old entries, which this charger cannot replay since it has pruned");
+        }
+        if let unapplied_count @ 1.. = status.final_entry_count - entry_count - pruned_count {
             eprintln!(
                 "Left out {unapplied_count} final entries that wait for a record or transfer which their log cites"
             );
@@ -84,6 +93,12 @@ pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Resu
             eprintln!(
                 "warning: the bundle has no statements, so an importer may skip old entries; \
                  export while the charger runs, after a phone has visited it"
+            );
+        }
+        if replica.list_log_ids().any(|log| !replica.has_whole_history(log)) {
+            eprintln!(
+                "warning: the bundle lacks the old entries and records that this charger has pruned; a new charger \
+                 gets their snapshots from phones"
             );
         }
         let (entry_count, record_count) = (summary.entry_count, summary.record_count);
@@ -111,10 +126,10 @@ fn check_omitted_entries(unapplied_count: u64, allows_incomplete: bool) -> io::R
     ))
 }
 
-/// Returns the number of entries written.
-fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBar) -> io::Result<u64> {
+/// Returns the number of entries written, and of the final ones before them.
+fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBar) -> io::Result<(u64, u64)> {
     let (mut writer, directory) = (TableWriter::new(output, &COLUMNS)?, replica.get_directory());
-    let mut entry_count = 0;
+    let (mut entry_count, mut pruned_count) = (0, 0);
     for log in replica.list_log_ids() {
         let name = directory.format_charger(log);
         let mut write_entry = |entry: AppliedEntry| {
@@ -147,7 +162,14 @@ fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBa
                 ])
             })
         };
-        let (mut result, mut state) = (Ok(()), LogState::new(log));
+        let (mut result, mut state) = (Ok(()), replica.find_replay_start(log));
+        let start = state.get_length();
+        if start < replica.get_start_length(log) {
+            // A charger holds no snapshot of a valley that it only follows.
+            pruned_count += u64::from(replica.get_final_length(log));
+            continue;
+        }
+        pruned_count += u64::from(start.min(replica.get_final_length(log)));
         let is_complete = replica.replay_final_entries(&mut state, |entry| {
             if result.is_ok() {
                 result = write_entry(entry);
@@ -163,10 +185,10 @@ fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBa
                 ),
             ));
         }
-        entry_count += u64::from(state.get_length());
+        entry_count += u64::from(state.get_length() - start);
         progress.set_position(entry_count);
     }
-    writer.finish().map(|_| entry_count)
+    writer.finish().map(|_| (entry_count, pruned_count))
 }
 
 /// Returns the energy that an operation moves. For a close it is the energy delivered.

@@ -121,6 +121,10 @@ fn print_valleys(valleys: &[ValleyStatus]) {
         let name = if is_being_applied { "being applied" } else { state.get_name() };
         println!("Valleys:    {name}: {}", format_valley_names(valleys));
     }
+    let pruned = Vec::from_iter(valleys.iter().filter(|status| status.pruned_entry_count > 0));
+    if let entry_count @ 1.. = pruned.iter().map(|status| status.pruned_entry_count).sum::<u64>() {
+        println!("Pruned:     {entry_count} old entries in {}", format_valley_names(&pruned));
+    }
     for (cause, valleys) in by_cause {
         let entry_count = valleys.iter().map(|status| status.missing_entry_count).sum::<u64>();
         println!("Lacking:    {entry_count} entries in {}: {cause}", format_valley_names(&valleys));

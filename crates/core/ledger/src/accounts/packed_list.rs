@@ -7,7 +7,7 @@ use serde_bytes::ByteBuf;
 /// complete.
 type BytePlanes = [ByteBuf; size_of::<u32>()];
 
-#[derive(Debug, Deserialize, Eq, PartialEq)]
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq)]
 #[serde(from = "BytePlanes")]
 pub(super) struct PackedList {
     /// The lowest byte of every element, so that a search can use vector instructions.

@@ -71,7 +71,7 @@ impl From<PagedAccount> for Account {
 }
 
 /// The first accounts of a log, by account index.
-#[derive(Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub(super) struct PageTable {
     pub drivers: PackedList,
     /// Indexes into `pages`. Meaningless for an account that is resident.
@@ -133,6 +133,10 @@ impl PageTable {
             page_indexes: PackedList::new(&page_indexes),
             pages: pages.into(),
         }
+    }
+
+    pub fn relocate_pages(&mut self, relocate: &mut dyn FnMut(PageReference) -> PageReference) {
+        self.pages.iter_mut().for_each(|page| *page = relocate(*page));
     }
 
     /// Returns the evicted account at `index`, or `None` if its page is damaged.

@@ -15,7 +15,10 @@ pub(super) fn propose_commitments(
     transfers: Option<&TransferList>,
     replica: &Replica,
 ) -> Vec<Commitment> {
-    Vec::from_iter(commit_to_transfers(checkpoint, transfers, replica))
+    [commit_to_transfers(checkpoint, transfers, replica), replica.propose_snapshot(checkpoint)]
+        .into_iter()
+        .flatten()
+        .collect()
 }
 
 /// Recomputes one `commitment` of `checkpoint`, whose heads are final here. Every commit asks again after
@@ -32,6 +35,7 @@ pub(super) fn check_commitment(
             Some(expected) if expected == *commitment => Verdict::Valid,
             Some(_) => Verdict::Refused,
         },
+        CommitmentTag::SNAPSHOT => replica.check_snapshot(checkpoint),
         _ => Verdict::Refused,
     }
 }

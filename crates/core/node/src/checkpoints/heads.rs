@@ -53,6 +53,7 @@ impl Certifier<'_> {
             return;
         }
         let checkpoint = certificate.get_checkpoint();
+        self.replica.note_certified_snapshot(checkpoint);
         let next_plan = self.checkpoints.storage.get_first_plan(&checkpoint.valley);
         for (head, (log, claim)) in checkpoint.heads.iter().zip(certificate.list_claims().into_iter().flatten()) {
             let is_known = self.replica.get_directory().get_valleys().find_valley(log) == Some(valley);

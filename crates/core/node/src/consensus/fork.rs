@@ -15,7 +15,7 @@ use cowbridge_protocol::{
 use cowbridge_sync::{RequestedHead, trace_branch};
 
 use super::Round;
-use crate::replica::{BallotEditor, DecodingLimit, FollowedLog, LogContent, Notices, Replayer};
+use crate::replica::{BallotEditor, DecodingLimit, FollowedLog, LogContent, Replayer};
 use crate::{AppliedEntry, Replica};
 
 /// A claim in a member's latest statement that is not on the followed branch, or not yet.
@@ -269,7 +269,7 @@ impl Round<'_> {
 
     /// Like [`Self::replay_branch`], in the state in which the node holds the log. Returns `None` if a page is damaged.
     fn build_branch_content(&self, id: ChargerId, branch: &Branch, chain: &Chain, length: u32) -> Option<LogContent> {
-        let mut notices = Notices::default();
+        let (start_state, mut notices) = self.replica.read_replay_start(id);
         let mut followed = match self.replica.get_log(id).get_content() {
             LogContent::Applied(_) => {
                 let visit = |entry: AppliedEntry| self.replica.collect_notices(&entry, &mut notices);
@@ -279,9 +279,7 @@ impl Round<'_> {
             LogContent::Followed(followed) if followed.get_decoder().get_length() <= branch.common_length => {
                 followed.clone()
             }
-            LogContent::Followed(_) => {
-                FollowedLog::from_state(&self.replica.find_replay_start(id), notices, self.replica)?
-            }
+            LogContent::Followed(_) => FollowedLog::from_state(&start_state, notices, self.replica)?,
         };
         followed.rewind_request_scan(branch.common_length);
         let limit = DecodingLimit { end: length, known_switch_count: self.count_common_switches(id, branch) };

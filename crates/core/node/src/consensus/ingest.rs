@@ -98,6 +98,12 @@ impl Round<'_> {
         self.evidence.convict(charger, evidence, self.replica, self.store);
     }
 
+    /// Forgets what members have backed of the entries that log `id` has dropped, and attaches those after its new start.
+    pub fn continue_restarted_log(&mut self, id: ChargerId) {
+        self.consensus.committees.truncate_backing(id, 0, self.replica);
+        self.attach_blocks(id);
+    }
+
     /// Inserts the detached segments and out-of-order blocks of a log that its tip has reached. One that conflicts with the tip yields a
     /// proof.
     pub fn attach_blocks(&mut self, id: ChargerId) {

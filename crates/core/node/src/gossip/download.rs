@@ -103,6 +103,13 @@ impl Offer<'_> {
         checkpoints.send_checkpoints(&mut sender, budget_bytes, false, holds_entries);
         statements.add_budget(sender.allot_bytes(policy.statements));
         statements.send_budgeted(&mut sender);
+        let read_piece = |root: &_, index| self.replica.read_snapshot_piece(root, index);
+        sender.send_snapshot_pieces(
+            &phone.snapshot_requests,
+            salt,
+            |root| self.replica.find_snapshot_file(root),
+            read_piece,
+        );
         for piece in self.prefetch_pieces(&plan_requested_entries(&inventory, phone, &sent_starts)) {
             let max_bytes = sender.allot_bytes(policy.requested_log);
             self.send_entries(&mut sender, piece, max_bytes);
@@ -257,6 +264,10 @@ impl Offer<'_> {
     /// Sends about `max_bytes` of `piece`, from the archive and then from memory. Returns the length reached.
     pub(super) fn send_entries(&self, sender: &mut Sender, piece: &Piece, max_bytes: usize) -> u32 {
         let (log, mut piece) = (self.replica.get_log(piece.log), piece.clone());
+        if piece.entries.start < log.get_entries().get_start_length() {
+            (piece.entries.start, piece.has_start_hash) =
+                (log.get_entries().get_start_length().min(piece.entries.end), true);
+        }
         let floor_bytes = sender.count_remaining_bytes().saturating_sub(max_bytes);
         while piece.entries.start < piece.entries.end.min(log.get_archived_length()) {
             let (start, block) = (piece.entries.start, piece.entries.start / BLOCK_LENGTH);

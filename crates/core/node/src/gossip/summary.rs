@@ -1,8 +1,9 @@
 //! What the node tells a phone that it holds and lacks.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, RecordNumber};
 use cowbridge_sync::{LogPosition, MAX_REQUESTED_HEAD_COUNT, Salt, Summary, compute_public_digest, limit_record_runs};
 
 use super::Offer;
@@ -60,11 +61,12 @@ impl Offer<'_> {
 
     /// Returns a summary without `statements`.
     pub fn summarize_replica(&self, salt: &Salt) -> Summary {
+        let waiting_logs = BTreeSet::from_iter(self.replica.list_waiting_logs());
         let describe_log = |((id, log), floor): ((ChargerId, &Log), Option<u32>)| LogPosition {
             start: 0,
             end: log.get_held(),
-            fingerprint: log.get_chain().get_hash(log.get_held()).map_or(0, |hash| salt.compute_fingerprint(hash)),
-            is_closed: self.consensus.is_log_closed(id, self.replica, self.evidence),
+            fingerprint: log.get_entries().find_tip_hash().map_or(0, |hash| salt.compute_fingerprint(&hash)),
+            is_closed: self.consensus.is_log_closed(id, self.replica, self.evidence) || waiting_logs.contains(&id),
             requests_authorizations: floor.is_some(),
             claimed_length: floor.unwrap_or(log.get_claimed_accepted()),
             authorized_end: floor
@@ -78,7 +80,7 @@ impl Offer<'_> {
                 .zip(self.list_authorization_floors())
                 .map(describe_log)
                 .collect(),
-            records: limit_record_runs(self.replica.get_held_records().clone(), salt),
+            records: limit_record_runs(self.replica.collect_known_records(RecordNumber::MAX), salt),
             requested_heads: (self.evidence.get_vote_paths().list_requested_heads())
                 .chain(self.consensus.list_requested_heads(salt))
                 .take(MAX_REQUESTED_HEAD_COUNT)

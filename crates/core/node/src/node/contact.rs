@@ -6,7 +6,7 @@ use cowbridge_protocol::{Accusation, ChargerId, Evidence, StatementBatch};
 use cowbridge_sync::policy::LIMITS;
 use cowbridge_sync::{
     CheckpointPosition, ContactError, Greeting, Hello, KeyPosition, Link, LinkBinding, MAX_RECEIPT_QUERY_COUNT,
-    Message, Salt, Sender, Summary, check_invalid_signature_count, tolerate_unknown_charger,
+    Message, Salt, Sender, SnapshotRequest, Summary, check_invalid_signature_count, tolerate_unknown_charger,
 };
 
 use super::{Durable, Node, Outbox};
@@ -49,6 +49,7 @@ pub struct Contact {
     /// See [`Summary::keys`].
     phone_keys: Vec<KeyPosition>,
     phone_checkpoints: Option<Vec<CheckpointPosition>>,
+    phone_snapshots: Vec<SnapshotRequest>,
     requested_records: RequestedRecords,
     has_shortfall_report: bool,
     unverified_statements: StatementBatch,
@@ -74,6 +75,7 @@ impl Contact {
             accusations: Vec::new(),
             phone_keys: Vec::new(),
             phone_checkpoints: None,
+            phone_snapshots: Vec::new(),
             requested_records: RequestedRecords::default(),
             has_shortfall_report: false,
             unverified_statements: StatementBatch::default(),
@@ -225,6 +227,7 @@ impl Contact {
                     self.link.try_send(&Message::Shortfall(shortfall), reserved_bytes);
                 }
                 node.send_checkpoint_positions(&mut self.link, &self.salt, time);
+                node.send_snapshot_requests(&mut self.link, time);
                 let summary = node.summarize(&self.salt, time);
                 self.known_convictions =
                     summary.convicted.iter().copied().chain(accused.iter().map(|position| position.accused)).collect();
@@ -261,6 +264,10 @@ impl Contact {
                 self.invalid_signature_count += usize::from(node.receive_checkpoint(update, &self.salt, time).is_err())
             }
             (Phase::Upload(_), Message::TransferUpdate(update)) => node.receive_transfer_update(&update)?,
+            (Phase::Upload(_), Message::SnapshotRequests(requests)) if self.phone_snapshots.is_empty() => {
+                self.phone_snapshots = node.receive_snapshot_requests(requests, time)?
+            }
+            (Phase::Upload(_), Message::SnapshotPiece(piece)) => node.receive_snapshot_piece(&piece)?,
             (Phase::Upload(_), Message::KeyDelivery(delivery)) => node.receive_key_delivery(delivery, time)?,
             (Phase::Upload(_), Message::Segments(bytes)) => {
                 self.invalid_signature_count += node.receive_segments(&bytes)?
@@ -274,7 +281,8 @@ impl Contact {
                 node.consensus.merge_interest(&summary.statements, &mut node.replica, time);
                 node.gossip.note_taken_entries(&summary, &node.replica);
                 let (keys, checkpoints) = (std::mem::take(&mut self.phone_keys), self.phone_checkpoints.take());
-                self.phase = Phase::Commit(Summary { keys, checkpoints, ..summary }.into());
+                let snapshot_requests = std::mem::take(&mut self.phone_snapshots);
+                self.phase = Phase::Commit(Summary { keys, checkpoints, snapshot_requests, ..summary }.into());
                 return Ok(Some(Event::UpdatesReceived));
             }
             (Phase::Releases, Message::ReleasePiece(piece)) => node.receive_release_piece(&piece)?,

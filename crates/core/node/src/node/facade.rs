@@ -332,9 +332,11 @@ impl Node {
         self.valley_selector.is_conversion_deferred = true;
     }
 
-    /// Writes about `max_bytes` of the scheduled compaction, if there is one. Returns whether more steps remain.
+    /// Writes about `max_bytes` of the scheduled compaction, if there is one, and then prunes if the disk budget requires
+    /// it. Returns whether more steps remain.
     pub fn run_compaction_step(&mut self, max_bytes: usize, time: i64) -> Result<bool, NodeError> {
-        self.store.run_compaction_step(&mut self.replica, self.evidence.get_convictions(), max_bytes, time)
+        let convictions = self.evidence.get_convictions();
+        Ok(self.store.run_compaction_step(&mut self.replica, convictions, max_bytes, time)? || self.schedule_cleaning())
     }
 
     /// Verifies the digests of the committee with index `next_committee`, checks some of the entries that they make

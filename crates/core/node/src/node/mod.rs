@@ -8,6 +8,7 @@ mod meter_checkpoint;
 mod missing_data;
 mod outbox;
 mod own_log;
+mod pruning;
 mod release_files;
 mod reporting;
 mod status;
@@ -16,6 +17,7 @@ mod successor_log;
 #[cfg(feature = "tamper")]
 mod tamper;
 mod valley_selection;
+mod valley_snapshots;
 mod valley_status;
 mod void_requests;
 
@@ -62,6 +64,8 @@ pub struct Node {
     releases: ReleaseStore,
     reporting: Reporting,
     valley_selector: ValleySelector,
+    /// A valley's snapshot has changed the replica since the last commit.
+    has_uncommitted_installation: bool,
 }
 
 impl Node {
@@ -117,6 +121,7 @@ impl Node {
             releases,
             reporting,
             valley_selector,
+            has_uncommitted_installation: false,
         };
         node.select_valley_states(None);
         node.begin_round().run_voting_rules();

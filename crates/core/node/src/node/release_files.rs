@@ -15,6 +15,7 @@ impl Node {
     /// While little space is free in the data directory, the node neither requests nor stores release pieces.
     pub fn set_free_disk_bytes(&mut self, byte_count: u64) {
         self.releases.set_free_disk_bytes(byte_count);
+        self.store.set_free_disk_bytes(byte_count);
     }
 
     /// Lists the complete release files that can replace the installed build, newest first. That is only the office's

@@ -7,7 +7,7 @@ use cowbridge_fba::QuorumSet;
 use cowbridge_protocol::{ChargerId, Claim, Entry, Evidence, Operation, Scope, Side, Statement};
 use cowbridge_storage::{Disk, MemoryDisk};
 
-use crate::{ARCHIVE_FILE, Disks, Node, NodeError, WRITE_ONLY_FILES};
+use crate::{Disks, Node, NodeError, WRITE_ONLY_FILES};
 
 fn copy_disk(source: &dyn Disk, files: &[&str], registers: &[&str]) -> std::io::Result<Box<dyn Disk>> {
     let mut copy = MemoryDisk::new();
@@ -30,12 +30,11 @@ impl Node {
     /// Copies both directories into memory, the rollback guard included.
     pub fn copy_disks(&self) -> std::io::Result<Disks> {
         let (secure_disk, registers) = self.store.expose_secure_disk();
+        let archive_files = self.replica.list_archive_file_names();
+        let files =
+            Vec::from_iter(archive_files.iter().map(String::as_str).chain([WRITE_ONLY_FILES[0], WRITE_ONLY_FILES[1]]));
         Ok(Disks {
-            data: copy_disk(
-                self.replica.get_data_disk(),
-                &[WRITE_ONLY_FILES[0], WRITE_ONLY_FILES[1], ARCHIVE_FILE],
-                &[],
-            )?,
+            data: copy_disk(self.replica.get_data_disk(), &files, &[])?,
             secure: copy_disk(secure_disk, &[], &registers)?,
         })
     }

@@ -14,6 +14,9 @@ pub struct ValleyStatus {
     pub missing_entry_count: u64,
     /// `None` if no entry is missing.
     pub missing_entry_cause: Option<MissingEntryCause>,
+    /// The earliest entries, which the node has pruned or has skipped with a snapshot. They are not missing.
+    #[serde(default)]
+    pub pruned_entry_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize, thiserror::Error)]
@@ -48,6 +51,7 @@ impl Node {
                 is_being_applied: state < replica.get_valley_target(index),
                 missing_entry_count,
                 missing_entry_cause: (missing_entry_count > 0).then_some(cause),
+                pruned_entry_count: valley.logs.iter().map(|&id| u64::from(replica.get_start_length(id))).sum(),
             }
         };
         order.iter().copied().chain(later_valleys).map(describe_valley).collect()

@@ -1,8 +1,6 @@
 //! The published release files. A node stores and relays all of them, whichever it can install. They are disposable:
 //! phones bring back what is lost.
 
-mod piece_file;
-
 use std::cmp::Reverse;
 use std::io;
 use std::sync::Arc;
@@ -11,7 +9,7 @@ use cowbridge_protocol::{Directory, Hash, PieceTree, Publication, PublishedFile,
 use cowbridge_storage::Disk;
 use cowbridge_sync::{MissingPieces, ReleaseInventory};
 
-use self::piece_file::PieceFile;
+use crate::piece_file::PieceFile;
 
 /// With less free space no piece is stored, because a failed write of the journal stops the sales. A whole publication
 /// between two measurements takes only a quarter of it.
@@ -35,7 +33,8 @@ pub(crate) struct ReleaseStore {
 
 impl ReleaseStore {
     pub fn open(disk: &dyn Disk) -> Self {
-        let files = std::array::from_fn(|index| PieceFile::open(disk, format!("release-{index}")));
+        let open_file = |index| PieceFile::open(disk, format!("release-{index}"), Publication::MAX_BYTES as u32);
+        let files = std::array::from_fn(open_file);
         Self { files, installed_build: None, has_write_failed: false, is_disk_low: false }
     }
 
@@ -88,7 +87,7 @@ impl ReleaseStore {
     }
 
     pub fn read_piece(&mut self, disk: &dyn Disk, file: &PublishedFile, index: u32) -> Option<Arc<ReleasePiece>> {
-        self.files[self.find_file_index(Some(&file.root))?].read_piece(disk, file, index).map(Arc::new)
+        self.files[self.find_file_index(Some(&file.root))?].read_piece(disk, file.get_digest(), index).map(Arc::new)
     }
 
     pub fn read_file(&mut self, disk: &dyn Disk, file: &PublishedFile) -> Option<Vec<u8>> {
@@ -135,7 +134,7 @@ impl ReleaseStore {
         let index = self.find_file_index(Some(&piece.root)).or_else(|| self.find_file_index(None));
         match index.zip(publication.find_file(&piece.root)) {
             Some((index, file)) if !self.files[index].has_piece(piece.index) => {
-                self.files[index].append_piece(disk, file, piece)
+                self.files[index].append_piece(disk, file.get_digest(), piece)
             }
             _ => Ok(()),
         }

@@ -124,6 +124,10 @@ impl TotalsTable {
         Self { base: Some(list.into()), ..Self::default() }
     }
 
+    pub fn relocate_pages(&mut self, relocate: &mut dyn FnMut(PageReference) -> PageReference) {
+        self.pages.iter_mut().for_each(|page| *page = relocate(*page));
+    }
+
     fn get_base(&self) -> &[AccountTotals] {
         self.base.as_deref().map_or(&[], Vec::as_slice)
     }

@@ -156,7 +156,8 @@ impl<'a> RecordLookup<'a> {
     pub fn list_grants(self, driver: DriverId, start: RecordNumber) -> GrantList {
         let (tag, pages) = (compute_tag(driver), &self.get_indexes().pages);
         let record_end = self.replica.get_held_records().get(&start).map_or(start, |run| run.end);
-        let mut list = GrantList { grants: BTreeMap::new(), record_end, is_exhaustive: true };
+        let is_exhaustive = self.replica.records.sparse.last().is_none_or(|run| run.end <= start);
+        let mut list = GrantList { grants: BTreeMap::new(), record_end, is_exhaustive };
         let mut unindexed_count = 0;
         for run in self.replica.get_held_records().iter().filter(|run| run.end > start) {
             let mut next = run.start.max(start);

@@ -84,8 +84,15 @@ impl ArchiveIndex {
         batch: &mut ArchiveBatch,
         items: impl IntoIterator<Item = (Key, Vec<u8>)>,
     ) {
-        for (key, payload) in items {
-            self.set_slot(Slot { level: 0, key: key.into() }, batch.push_frame(&payload));
+        let locations =
+            Vec::from_iter(items.into_iter().map(|(key, payload)| (key.into(), batch.push_frame(&payload))));
+        self.insert_locations(archive, batch, locations);
+    }
+
+    /// Like [`Self::insert_items`], for frames that have their locations already.
+    pub fn insert_locations(&mut self, archive: &Archive, batch: &mut ArchiveBatch, locations: Vec<(u64, Location)>) {
+        for (key, location) in locations {
+            self.set_slot(Slot { level: 0, key }, location);
         }
         while let Some(end) = self.find_inner_page_end() {
             let parent = self.slots[end - 1].0.get_parent();
@@ -122,7 +129,7 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::replica::archive::ARCHIVE_FILE;
+    use crate::ARCHIVE_FILE;
 
     struct Fixture {
         disk: MemoryDisk,

@@ -14,6 +14,7 @@ use crate::Replica;
 /// Statements name lengths close to the claimed accepted one, so the hashes of this many entries before it stay in
 /// memory.
 const CLAIMED_MEMORY_ENTRY_COUNT: u32 = 256;
+const TYPICAL_BLOCK_BYTES: u64 = 512;
 
 /// The blocks at the start of one log.
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -26,6 +27,12 @@ pub(crate) struct ArchivedBlocks {
 }
 
 impl ArchivedBlocks {
+    /// Returns blocks that the node has never held. They count with a typical size, which estimates of later ones inherit.
+    pub fn from_skipped(block_count: u32) -> Self {
+        let (final_length, byte_count) = (block_count * BLOCK_LENGTH, u64::from(block_count) * TYPICAL_BLOCK_BYTES);
+        Self { block_count, final_length, byte_count, index: ArchiveIndex::default() }
+    }
+
     pub fn get_length(&self) -> u32 {
         self.block_count * BLOCK_LENGTH
     }

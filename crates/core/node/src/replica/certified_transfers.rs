@@ -121,8 +121,6 @@ impl Replica {
         sequence < self.get_final_length(log).max(self.certified_transfers.get_gapless_length(log))
     }
 
-    pub(super) fn request_earlier_transfers(&self, _log: ChargerId) {}
-
     fn decrypt_item(&self, item: &ListedItem) -> Option<Vec<u8>> {
         let mut bytes = item.ciphertext.to_vec();
         item.apply_keystream(self.get_ledger_keys().find_key(item.key_id)?, &mut bytes);

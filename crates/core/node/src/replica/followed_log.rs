@@ -377,6 +377,10 @@ impl FollowedLog {
         self.sums.table.evict_accounts(create_page_reader(replica, self.decoder.get_log()), write_page)
     }
 
+    pub(super) fn relocate_pages(&mut self, relocate: &mut dyn FnMut(PageReference) -> PageReference) {
+        self.sums.table.relocate_pages(relocate);
+    }
+
     /// `table` differs from the present one only in which totals are in memory.
     pub(super) fn set_evicted_table(&mut self, table: TotalsTable) {
         self.sums.table = table;

@@ -94,7 +94,8 @@ impl Log {
     pub fn assert_invariants(&self) {
         let (id, held, archived) = (self.content.get_prefix().get_log(), self.get_held(), self.get_archived_length());
         let (checked, decoded) = (self.get_checked(), self.get_decoded());
-        assert_eq!(held, self.get_chain().get_end(), "log={id}: held is not the end of the chain");
+        let end = self.get_chain().get_end().max(self.entries.get_start_length());
+        assert_eq!(held, end, "log={id}: held is not the end of the chain");
         assert!(archived <= held, "log={id}: archived={archived} exceeds held={held}");
         assert!(checked <= decoded && decoded <= held, "log={id}: checked={checked}, decoded={decoded}, held={held}");
         for side in Side::ALL {
@@ -164,7 +165,9 @@ impl Log {
 
     /// Returns the part of the final prefix that the ballot has finalized by votes.
     pub fn get_confirmed(&self) -> u32 {
-        self.votes.ballot.get_finalized().min(self.get_accepted()).min(self.get_decoded())
+        let finalized = self.votes.ballot.get_finalized().min(self.get_accepted());
+        // Voting goes on from the start, because the node has no hash by which to claim anything shorter.
+        finalized.max(self.entries.get_start_length()).min(self.get_decoded())
     }
 
     /// Returns the length of the prefix that is both final and checked.

@@ -1,6 +1,6 @@
 //! What the entries of an applied log mean: the accounts after its checked prefix, and what is decoded beyond that.
 
-use cowbridge_ledger::{LogState, Rejection};
+use cowbridge_ledger::{LogState, PageReference, Rejection};
 use cowbridge_protocol::ChargerId;
 
 use super::decoder::Decoder;
@@ -66,6 +66,10 @@ impl LogAccounts {
     pub(super) fn restore_checked_prefix(&mut self, state: LogState, notices: Notices) {
         self.lookahead.take_if(|lookahead| lookahead.get_decoder().get_length() <= state.get_length());
         (self.state, self.notices) = (state, notices);
+    }
+
+    pub(super) fn relocate_pages(&mut self, relocate: &mut dyn FnMut(PageReference) -> PageReference) {
+        self.state.relocate_pages(relocate);
     }
 
     pub(super) fn set_rejection(&mut self, rejection: Option<Rejection>) {

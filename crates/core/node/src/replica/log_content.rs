@@ -1,7 +1,7 @@
 //! What a node knows of the meaning of one log's entries. Only an applied log has a [`LogState`].
 
 use cowbridge_fba::PlanSwitch;
-use cowbridge_ledger::{DatedReport, Declarations, LogState, OpenSession, Rejection};
+use cowbridge_ledger::{DatedReport, Declarations, LogState, OpenSession, PageReference, Rejection};
 use cowbridge_protocol::{ChargerId, KeyId};
 
 use super::decoder::Decoder;
@@ -25,6 +25,14 @@ impl LogContent {
         match self {
             Self::Applied(_) => Self::Applied(LogAccounts::new(id)),
             Self::Followed(_) => Self::Followed(FollowedLog::new(id)),
+        }
+    }
+
+    /// See [`LogState::relocate_pages`].
+    pub(super) fn relocate_pages(&mut self, relocate: &mut dyn FnMut(PageReference) -> PageReference) {
+        match self {
+            Self::Applied(accounts) => accounts.relocate_pages(relocate),
+            Self::Followed(followed) => followed.relocate_pages(relocate),
         }
     }
 

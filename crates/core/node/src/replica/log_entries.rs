@@ -3,14 +3,27 @@
 use std::ops::Range;
 
 use cowbridge_ledger::Chain;
-use cowbridge_protocol::{BLOCK_LENGTH, Segment, SegmentWriter};
+use cowbridge_protocol::{BLOCK_LENGTH, Claim, Hash, Segment, SegmentWriter};
+use serde::{Deserialize, Serialize};
 
+use super::archive_index::ArchiveIndex;
 use super::archiving::ArchivedBlocks;
+
+/// What a node keeps of the earliest entries of a log, if it does not hold them.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub(crate) struct LogStart {
+    /// Those entries. They are whole blocks, and a certified snapshot covers them.
+    pub claim: Claim,
+    /// The shorter prefix that the ballot had accepted then. Statements and the guard name it until the next accept.
+    pub accepted_claim: Option<Claim>,
+}
 
 #[derive(Default)]
 pub(crate) struct LogEntries {
+    start: Option<Box<LogStart>>,
+    /// It counts the blocks before the start too, but its index lacks them.
     archived: ArchivedBlocks,
-    /// From the end of `archived` to the tip, without gaps. Empty only if the log is.
+    /// From the end of `archived` to the tip, without gaps. Empty only if the log has no entry after its start.
     chain: Chain,
     /// The end of `chain`, without the pointer chase.
     length: u32,
@@ -18,8 +31,43 @@ pub(crate) struct LogEntries {
 
 impl LogEntries {
     /// Starts from what a snapshot has archived. The segments after those blocks must follow.
-    pub(super) fn from_archived(archived: ArchivedBlocks) -> Self {
-        Self { archived, ..Self::default() }
+    pub(super) fn from_archived(start: Option<LogStart>, archived: ArchivedBlocks) -> Self {
+        let length = start.map(|start| start.claim.length).filter(|&length| length == archived.get_length());
+        Self { start: start.map(Box::new), archived, chain: Chain::default(), length: length.unwrap_or(0) }
+    }
+
+    pub(super) fn from_start(start: LogStart) -> Self {
+        Self::from_archived(Some(start), ArchivedBlocks::from_skipped(start.claim.length / BLOCK_LENGTH))
+    }
+
+    pub fn get_start(&self) -> Option<LogStart> {
+        self.start.as_deref().copied()
+    }
+
+    #[inline]
+    pub fn get_start_length(&self) -> u32 {
+        self.start.as_ref().map_or(0, |start| start.claim.length)
+    }
+
+    /// Returns the hash at a `length` up to the start, if the start has kept it.
+    pub fn find_start_hash(&self, length: u32) -> Option<Hash> {
+        let LogStart { claim, accepted_claim } = self.get_start()?;
+        Some([claim].into_iter().chain(accepted_claim).find(|claim| claim.length == length)?.hash)
+    }
+
+    pub fn find_tip_hash(&self) -> Option<Hash> {
+        self.chain.get_hash(self.length).copied().or_else(|| self.find_start_hash(self.length))
+    }
+
+    /// `start` must lie within the archived blocks.
+    pub(super) fn set_start(&mut self, start: LogStart) {
+        assert!(start.claim.length <= self.archived.get_length(), "{:?} is not archived", start.claim);
+        self.start = Some(start.into());
+    }
+
+    /// `index` has the same blocks as the present one, from the start on.
+    pub(super) fn set_archive_index(&mut self, index: ArchiveIndex) {
+        self.archived.index = index;
     }
 
     #[inline]

@@ -9,6 +9,8 @@ mod account_reports;
 mod account_totals;
 mod allowances;
 mod archive;
+mod archive_cleaning;
+mod archive_files;
 mod archive_index;
 mod archiving;
 mod ballot_editor;
@@ -23,6 +25,7 @@ mod log;
 mod log_accounts;
 mod log_content;
 mod log_entries;
+mod log_starts;
 mod log_votes;
 mod lookahead;
 mod notices;
@@ -30,9 +33,11 @@ mod out_of_order;
 mod own_log_change;
 mod records;
 mod scrub;
+mod sparse_records;
 mod store_cipher;
 mod transfers;
 mod validation;
+mod valley_snapshots;
 mod valley_states;
 
 use std::borrow::Cow;
@@ -55,9 +60,11 @@ pub(crate) use self::account_eviction::AccountEvictor;
 pub use self::account_eviction::DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT;
 pub use self::account_reports::{AccountReporter, PastSession, ReportPurpose, SessionScan};
 pub use self::allowances::RecordLookup;
-pub use self::archive::ARCHIVE_FILE;
 use self::archive::Archive;
 pub(crate) use self::archive::Damage;
+pub(crate) use self::archive_cleaning::{ArchiveCleaner, PruningLimits};
+pub use self::archive_files::ARCHIVE_FILE;
+pub(crate) use self::archive_files::FileIndex;
 pub(crate) use self::archiving::{ArchiveUpdate, ArchivedBlocks, Archiver, encode_chain};
 pub(crate) use self::ballot_editor::BallotEditor;
 use self::certified_heads::CertifiedHeads;
@@ -74,15 +81,19 @@ use self::log_accounts::LogAccounts;
 pub(crate) use self::log_content::LogContent;
 pub use self::log_content::LogPrefix;
 use self::log_entries::LogEntries;
+pub(crate) use self::log_entries::LogStart;
 pub(crate) use self::notices::Notices;
 pub use self::notices::{Notice, NoticeKind};
 use self::out_of_order::OutOfOrderBlocks;
 use self::records::Records;
-pub(crate) use self::records::{HORIZON_S, RecordIndex};
+pub(crate) use self::records::{HORIZON_S, RecordIndex, RecordRetention};
 pub use self::scrub::ScrubCursor;
 pub(crate) use self::store_cipher::StoreCipher;
 pub use self::validation::AppliedEntry;
 pub(crate) use self::validation::Replayer;
+use self::valley_snapshots::ValleySnapshots;
+pub use self::valley_snapshots::{DEFAULT_MIN_SKIPPED_ENTRY_COUNT, SNAPSHOT_INTERVAL_ROUNDS, VALLEY_SNAPSHOT_FILE};
+pub(crate) use self::valley_snapshots::{Installation, SnapshotStep};
 pub use self::valley_states::ValleyState;
 use self::valley_states::ValleyStates;
 use crate::Identity;
@@ -124,6 +135,7 @@ pub struct Replica {
     /// Per valley: something has changed since it was last tallied.
     dirty_valleys: Vec<bool>,
     valley_states: ValleyStates,
+    valley_snapshots: ValleySnapshots,
 }
 
 impl Replica {
@@ -150,6 +162,7 @@ impl Replica {
             precomputed_links: LinkBatch::default(),
             dirty_valleys: Vec::new(),
             valley_states: ValleyStates::default(),
+            valley_snapshots: ValleySnapshots::default(),
         }
     }
 
@@ -299,6 +312,7 @@ impl Replica {
         let held = self.logs.get(log.to_index())?;
         match length {
             0 => Some(self.directory.compute_initial_hash(log)),
+            _ if length <= held.entries.get_start_length() => held.entries.find_start_hash(length),
             _ if length >= held.get_archived_length() && held.get_held() > 0 => {
                 held.get_chain().get_hash(length).copied()
             }
@@ -421,6 +435,7 @@ impl Replica {
         block_index: u32,
         read: impl FnOnce(&[u8], WireSegment) -> Option<T>,
     ) -> Option<T> {
+        (block_index * BLOCK_LENGTH >= self.get_start_length(log)).then_some(())?;
         let location = self.logs[log].entries.get_archived().index.find_location(&self.archive, block_index);
         self.archive.read_item(location, Damage::Log(log), |bytes| {
             let wire = WireSegment::decode_stripped(bytes).ok()?;
@@ -429,9 +444,9 @@ impl Replica {
         })
     }
 
-    /// Returns the segments of the followed branch that hold the entries `start..end`.
+    /// Returns the segments of the followed branch that hold the entries `start..end`, from the log's own start on.
     pub fn read_segments(&self, log: ChargerId, start: u32, end: u32) -> impl Iterator<Item = Cow<'_, Segment>> {
-        let end = end.min(self.get_held_length(log));
+        let (start, end) = (start.max(self.get_start_length(log)), end.min(self.get_held_length(log)));
         let blocks = if start < end { start / BLOCK_LENGTH..end.div_ceil(BLOCK_LENGTH) } else { 0..0 };
         blocks.map_while(move |block| self.read_segment(log, block * BLOCK_LENGTH))
     }
@@ -553,9 +568,8 @@ impl Replica {
 
     /// Repairs a damaged page: the state is computed again from the log's entries, with no help from phones.
     pub(crate) fn discard_state(&mut self, id: ChargerId) {
-        self.logs[id].content = self.logs[id].content.create_empty();
-        self.valley_states.discard_replay(id);
-        self.mark_dirty(id);
+        let (state, notices) = self.read_replay_start(id);
+        self.adopt_state(state, notices);
     }
 
     /// Follows another branch of a log. `content` is that of a prefix of `chain`.
@@ -569,10 +583,15 @@ impl Replica {
     }
 
     /// Installs what a snapshot has of log `id`, apart from its segments.
-    pub(crate) fn restore_log(&mut self, id: ChargerId, archived: ArchivedBlocks, content: LogContent) {
+    pub(crate) fn restore_log(
+        &mut self,
+        id: ChargerId,
+        (start, archived): (Option<LogStart>, ArchivedBlocks),
+        content: LogContent,
+    ) {
         let log = &mut self.logs[id];
         assert_eq!(log.get_held(), 0, "log={id}: a snapshot is loaded before any segment");
-        (log.entries, log.content) = (LogEntries::from_archived(archived), content);
+        (log.entries, log.content) = (LogEntries::from_archived(start, archived), content);
     }
 
     /// Empties log `id`. The caller must restore its ballot.

@@ -37,9 +37,20 @@ pub(crate) struct RecordIndex {
     pub allowances: AllowanceIndex,
 }
 
+/// What version 4 of a snapshot stores of [`Records`] in addition.
+#[derive(Default, Deserialize, Serialize)]
+pub(crate) struct RecordRetention {
+    sparse: Vec<std::ops::Range<RecordNumber>>,
+    watermark: Option<RecordNumber>,
+}
+
 #[derive(Default)]
 pub(crate) struct Records {
     pub held: RecordSet,
+    /// Disjoint from `held`. See [`super::sparse_records`].
+    pub sparse: RecordSet,
+    /// The newest [`PrivateRecord::BackupWatermark`].
+    pub watermark: Option<RecordNumber>,
     pub index: RecordIndex,
     pub unarchived: BTreeSet<RecordNumber>,
     /// The records in `unarchived` and in `arrivals`.
@@ -50,6 +61,10 @@ pub(crate) struct Records {
     urgent: BTreeSet<RecordNumber>,
     /// The records that the journal held at the start, until the next snapshot.
     replayed: RecordSet,
+}
+
+pub(super) fn decode_record(bytes: &[u8], number: RecordNumber) -> Option<Arc<Record>> {
+    decode::<Arc<Record>>(bytes).ok().filter(|record| record.value.number == number)
 }
 
 impl Records {
@@ -133,9 +148,19 @@ impl Replica {
         &self.records.index
     }
 
+    pub(crate) fn describe_record_retention(&self) -> RecordRetention {
+        RecordRetention { sparse: self.records.sparse.iter().cloned().collect(), watermark: self.records.watermark }
+    }
+
     /// Adds the archived records of a snapshot.
-    pub(crate) fn restore_records(&mut self, index: RecordIndex, held_runs: Vec<std::ops::Range<RecordNumber>>) {
-        self.records.index = index;
+    pub(crate) fn restore_records(
+        &mut self,
+        index: RecordIndex,
+        held_runs: Vec<std::ops::Range<RecordNumber>>,
+        RecordRetention { sparse, watermark }: RecordRetention,
+    ) {
+        (self.records.index, self.records.watermark) = (index, watermark);
+        self.records.sparse.extend(sparse);
         self.records.held.extend(held_runs);
         // Release 0.3.0 took them from any visitor.
         self.records.held.remove(FOUNDING_NUMBERS);
@@ -144,6 +169,10 @@ impl Replica {
     /// See [`Records::forget`].
     pub(crate) fn forget_record(&mut self, number: RecordNumber) {
         self.records.forget(number);
+        if self.is_sparse_record(number) {
+            self.request_pruned_record(number);
+            self.reinstall_snapshot_records();
+        }
     }
 
     /// Adds a record from the journal.
@@ -155,7 +184,9 @@ impl Replica {
     /// Adds the records in a charger's genesis file. Its start and its plan then spread without a contact with the
     /// office, and survive the loss of the office.
     pub(crate) fn hold_installed_records(&mut self) {
-        let is_new = |record: &&Arc<Record>| !self.records.held.contains(&record.value.number);
+        let is_new = |record: &&Arc<Record>| {
+            !self.records.held.contains(&record.value.number) && !self.is_sparse_record(record.value.number)
+        };
         for record in Vec::from_iter(self.directory.list_public_records().filter(is_new).cloned()) {
             self.replay_record(&record);
         }
@@ -181,12 +212,13 @@ impl Replica {
     }
 
     pub(crate) fn read_archived_record(&self, number: RecordNumber) -> Option<Arc<Record>> {
-        if !self.records.held.contains(&number) || self.records.unarchived.contains(&number) {
+        let is_held = self.records.held.contains(&number);
+        if !(is_held || self.is_sparse_record(number)) || self.records.unarchived.contains(&number) {
             return None;
         }
         let location = self.records.index.archived.find_location(&self.archive, number);
-        let decode = |bytes: &[u8]| decode::<Arc<Record>>(bytes).ok().filter(|record| record.value.number == number);
-        self.archive.read_item(location, Damage::Record(number), decode)
+        let decode = |bytes: &[u8]| decode_record(bytes, number);
+        (is_held || location.is_some()).then(|| self.archive.read_item(location, Damage::Record(number), decode))?
     }
 
     pub fn read_private_record(&self, number: RecordNumber) -> Option<PrivateRecord> {
@@ -204,10 +236,16 @@ impl Replica {
             return false;
         }
         self.records.held.insert(number..number + 1);
-        self.records.unarchived.insert(number);
+        self.records.sparse.remove(number..number + 1);
+        self.store_record(record);
+        true
+    }
+
+    /// Keeps a held or sparse record in memory until the next snapshot archives it.
+    pub(super) fn store_record(&mut self, record: &Arc<Record>) {
+        self.records.unarchived.insert(record.value.number);
         self.records.cache_record(record, &self.directory);
         self.apply_record(record);
-        true
     }
 
     /// Applies every held record from `start` on again. An earlier release archives the kinds that it cannot decode, but its snapshot
@@ -285,6 +323,9 @@ impl Replica {
                 index.keys.entry(driver).and_modify(|latest| *latest = number.max(*latest)).or_insert(number);
             }
             Some(PrivateRecord::Grant(grant)) => _ = self.index_grant(number, &grant),
+            Some(PrivateRecord::BackupWatermark(_)) => {
+                self.records.watermark = self.records.watermark.max(Some(number))
+            }
             _ => {}
         }
     }

@@ -10,6 +10,9 @@ impl Replica {
     /// Returns the transfer out in the entry `source`, final or not, if that lies in its log's [prefix](super::LogPrefix).
     pub(crate) fn read_transfer(&self, EntryId { log, sequence }: EntryId) -> Option<Transfer> {
         let content = &self.logs.get(log.to_index())?.content;
+        if sequence < self.get_start_length(log) {
+            return self.read_snapshot_transfer(EntryId { log, sequence });
+        }
         let entry = (sequence < content.get_prefix().get_length()).then(|| self.read_entry(log, sequence))??;
         match content {
             LogContent::Applied(accounts) => accounts.get_state().find_transfer(&entry),

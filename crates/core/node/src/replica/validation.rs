@@ -123,8 +123,8 @@ impl<'a> Replayer<'a> {
 }
 
 impl Replica {
-    /// Replays a log from `state` up to [its processed length](Self::get_processed_length). Start with `LogState::new(log)` to
-    /// read the whole log. Returns `false` if the archive is damaged. In a log that is not applied, the replay may end
+    /// Replays a log from `state` up to [its processed length](Self::get_processed_length). Start with [`Self::find_replay_start`] to
+    /// read all that the node holds. Returns `false` if the archive is damaged. In a log that is not applied, the replay may end
     /// earlier, at a citation that the node lacks.
     pub fn replay_final_entries(&self, state: &mut LogState, visit: impl FnMut(AppliedEntry)) -> bool {
         let Some(log) = self.logs.get(state.get_log().to_index()) else { return true };
@@ -139,7 +139,9 @@ impl Replica {
     fn has_awaited_citation(&self, id: ChargerId) -> Option<bool> {
         match self.logs[id].get_rejection() {
             Some(&Rejection::Pending(Dependency::Key(key_id))) => Some(self.get_ledger_keys().has_key(key_id)),
-            Some(&Rejection::Pending(Dependency::Record(number))) => Some(self.records.held.contains(&number)),
+            Some(&Rejection::Pending(Dependency::Record(number))) => {
+                Some(self.records.held.contains(&number) || self.is_sparse_record(number))
+            }
             Some(&Rejection::Pending(Dependency::Transfer { log, sequence })) => {
                 Some(self.has_final_transfer_source(EntryId { log, sequence }, id))
             }
@@ -195,6 +197,9 @@ impl Replica {
         let (has_grown, account_growth) =
             (state.get_length() > checked, state.count_resident_accounts().saturating_sub(resident_count));
         self.logs[id].expect_accounts_mut().restore_checked_prefix(state, notices);
+        if let Some(Rejection::Pending(Dependency::Record(number))) = rejection {
+            self.request_pruned_record(number);
+        }
         self.logs[id].expect_accounts_mut().set_rejection(rejection);
         AccountEvictor::new(self).limit_account_growth(account_growth);
         has_grown

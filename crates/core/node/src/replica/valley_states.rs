@@ -98,11 +98,6 @@ impl Replica {
         !(self.valley_states.queue.is_empty() && self.valley_states.blocked_logs.is_empty())
     }
 
-    /// Returns the earliest state of log `id` from which the node holds all later entries.
-    pub(crate) fn find_replay_start(&self, id: ChargerId) -> LogState {
-        LogState::new(id)
-    }
-
     /// Converts the logs of `valley` that have no decoded entry at once, and queues the others.
     pub(crate) fn set_valley_target(&mut self, valley: ValleyIndex, target: ValleyState) {
         let targets = &mut self.valley_states.targets;

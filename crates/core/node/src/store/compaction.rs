@@ -14,7 +14,7 @@ use cowbridge_storage::StorageError;
 use super::journal::{JOURNAL_FILE, Journal, name_journal};
 use super::snapshot::{LOGS_PER_FRAME, SNAPSHOT_FILE, STAGED_SNAPSHOT_FILE, SnapshotCodec};
 use super::{Convictions, Store};
-use crate::replica::{AccountEvictor, Archiver};
+use crate::replica::{AccountEvictor, ArchiveCleaner, Archiver};
 use crate::{NodeError, Replica};
 
 const MIN_JOURNAL_BYTES: u64 = 256 * 1_024;
@@ -33,6 +33,7 @@ pub fn compute_max_journal_bytes(snapshot_bytes: u64) -> u64 {
 
 /// The next step of a compaction.
 pub(super) enum Compaction {
+    CleanArchive(Box<ArchiveCleaner>),
     EvictAccounts {
         first_log: ChargerId,
     },
@@ -75,7 +76,10 @@ impl Store {
         max_bytes: usize,
         time: i64,
     ) -> Result<bool, NodeError> {
-        self.write_durably(|store| Compactor { store, replica, convictions }.advance_compaction(max_bytes, time))?;
+        self.write_durably(|store| {
+            Compactor { store, replica, convictions }.advance_compaction(max_bytes, time)?;
+            Ok(store.rotate_archive(replica)?)
+        })?;
         Ok(self.journal.compaction.is_some())
     }
 
@@ -103,7 +107,8 @@ impl Compactor<'_> {
         if self.store.journal.compaction.is_none() && AccountEvictor::new(self.replica).is_eviction_due() {
             self.store.journal.compaction = Some(Compaction::EvictAccounts { first_log: ChargerId(0) });
         }
-        let max_journal_bytes = compute_max_journal_bytes(self.store.journal.snapshot_bytes);
+        let max_journal_bytes =
+            compute_max_journal_bytes(self.store.journal.snapshot_bytes).min(self.store.get_journal_budget_bytes());
         // No snapshot removes the unreplicated entries from the journal, so they must not make one due.
         let is_journal_full = (self.store.journal.journal_bytes.checked_sub(max_journal_bytes))
             .is_some_and(|excess_bytes| excess_bytes >= self.store.measure_unreplicated_entries(self.replica));
@@ -130,6 +135,15 @@ impl Compactor<'_> {
         // The snapshot must not be ahead of the guard, and every offset below must be that of a complete journal.
         self.store.persist_own_log(self.replica)?;
         self.store.journal.compaction = match compaction {
+            // A log has been replaced since the last step, and the next commit writes a snapshot.
+            Compaction::CleanArchive(_) if self.store.journal.is_snapshot_due => None,
+            Compaction::CleanArchive(mut cleaner) => Some(match cleaner.run_step(self.replica, max_bytes)? {
+                true => {
+                    self.store.disk_budget.obsolete_files = cleaner.into_files();
+                    Compaction::ArchiveBlocks { first_log: ChargerId(0), is_snapshot: true }
+                }
+                false => Compaction::CleanArchive(cleaner),
+            }),
             Compaction::EvictAccounts { first_log } => {
                 Some(match AccountEvictor::new(self.replica).evict_accounts(first_log, max_bytes)? {
                     Some(first_log) => Compaction::EvictAccounts { first_log },
@@ -225,6 +239,6 @@ impl Compactor<'_> {
         let is_snapshot_due = self.store.journal.is_snapshot_due;
         self.store.journal = Journal::new(snapshot_bytes, Some(snapshot.codec.version), journal_bytes);
         self.store.journal.is_snapshot_due = is_snapshot_due;
-        Ok(())
+        Ok(self.store.delete_obsolete_files(self.replica)?)
     }
 }

@@ -13,7 +13,7 @@ use super::snapshot::{SNAPSHOT_FILE, STAGED_SNAPSHOT_FILE};
 use super::store_version::{decode_frame_payload, read_version, select_store_version};
 use super::{Convictions, Store};
 use crate::replica::{ArchiveUpdate, Archiver};
-use crate::{ARCHIVE_FILE, NodeError, Replica};
+use crate::{NodeError, Replica};
 
 pub(super) const NETWORK_PREFIX_BYTES: usize = 8;
 pub const JOURNAL_FILE: &str = "journal";
@@ -132,6 +132,7 @@ impl Store {
 
     /// Reads what is intact. Anything else counts as never received: the guard knows what must be fetched again.
     pub fn load_data(&mut self, replica: &mut Replica) -> Result<Convictions, NodeError> {
+        replica.load_valley_snapshots()?;
         let mut convictions = Convictions::new();
         let (mut snapshot_bytes, mut journal_bytes, mut archiving_offset) = (0, 0, 0);
         let snapshot_version = self.restore_snapshot(&mut snapshot_bytes, replica, &mut convictions)?;
@@ -222,7 +223,7 @@ impl Store {
 
     /// Returns the size of the data directory's files.
     pub fn measure_data_bytes(&self, replica: &Replica) -> u64 {
-        let archive_bytes = replica.get_data_disk().get_size(ARCHIVE_FILE).unwrap_or(0);
-        self.journal.journal_bytes + self.journal.snapshot_bytes + archive_bytes
+        let replica_bytes = replica.measure_archive() + replica.measure_valley_snapshots();
+        self.journal.journal_bytes + self.journal.snapshot_bytes + replica_bytes
     }
 }

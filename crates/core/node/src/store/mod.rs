@@ -5,6 +5,7 @@ mod check;
 mod cited_records;
 mod compaction;
 mod detached_segments;
+mod disk_budget;
 mod guard_files;
 mod journal;
 mod journal_salvage;
@@ -26,6 +27,8 @@ use cowbridge_storage::Disk;
 pub use self::check::{StoreCheck, StoreCheckError};
 pub use self::compaction::compute_max_journal_bytes;
 use self::detached_segments::DetachedSegments;
+pub use self::disk_budget::DEFAULT_DISK_BUDGET_BYTES;
+use self::disk_budget::DiskBudget;
 use self::guard_files::{BlockGuard, GuardFile, OwnGuard};
 pub use self::guard_files::{load_identity, provision_identity};
 use self::journal::Journal;
@@ -78,6 +81,7 @@ pub(crate) struct Store {
     revocations: Option<Revocations>,
     journal: Journal,
     detached_segments: DetachedSegments,
+    disk_budget: DiskBudget,
     is_compaction_deferred: bool,
     has_failed: bool,
     /// The time of the last commit, and the bytes learned until then.
@@ -105,6 +109,7 @@ impl Store {
             revocations: None,
             journal: Journal::default(),
             detached_segments: DetachedSegments::default(),
+            disk_budget: DiskBudget::default(),
             is_compaction_deferred: false,
             has_failed: false,
             last_commit: None,

@@ -65,7 +65,7 @@ impl Store {
         guarded > RecordLookup::new(replica).find_key_record(driver)
     }
 
-    pub(super) fn note_urgent_record(&mut self, record: &Arc<Record>) {
+    pub fn note_urgent_record(&mut self, record: &Arc<Record>) {
         if let Some(revocations) = &mut self.revocations
             && record.value.is_sealed
             && record.value.is_urgent()

@@ -16,7 +16,8 @@ use super::guard_files::GuardFile;
 use super::store_version::{PLAINTEXT_STORE_VERSION, decode_frame_payload, read_version, select_store_version};
 use super::{Convictions, Store};
 use crate::replica::{
-    ArchivedBlocks, FollowedLog, KeyGuard, LogContent, Notices, RecordIndex, StoreCipher, encode_chain,
+    ArchivedBlocks, FollowedLog, KeyGuard, LogContent, LogStart, Notices, RecordIndex, RecordRetention, StoreCipher,
+    encode_chain,
 };
 use crate::{Identity, NodeError, Notice, Replica};
 
@@ -45,7 +46,7 @@ struct SnapshotHeader<'a> {
     log_count: usize,
 }
 
-/// A later frame of a snapshot. It has the version of the first.
+/// A later frame of a snapshot up to version 3. It has the version of the first.
 #[derive(Deserialize)]
 struct LogGroup<Content>(Vec<LogSnapshot<Content>>);
 
@@ -56,6 +57,9 @@ struct LogSnapshot<Content> {
     #[serde(with = "serde_bytes")]
     chain: Vec<u8>,
 }
+
+/// From version 4 on, a later frame is a list of these.
+type StartedLog = (Option<LogStart>, LogSnapshot<StoredContent<'static>>);
 
 /// The content of every log up to version 3.
 type StoredAccounts<'a> = (Cow<'a, LogState>, Cow<'a, Notices>);
@@ -142,25 +146,30 @@ impl SnapshotCodec {
             (Self::new(select_store_version(replica), replica.get_store_cipher()), replica.get_directory());
         let label =
             SnapshotLabel { version: codec.version, network: *directory.get_network(), owner: replica.get_voter() };
-        let header = codec.encode_value(&SnapshotHeader {
+        let header = SnapshotHeader {
             public_records: directory.list_public_records().cloned().collect(),
             held_records: replica.get_held_records().iter().cloned().collect(),
             record_index: Cow::Borrowed(replica.get_record_index()),
             evidence: Cow::Borrowed(convictions),
             log_count: replica.list_logs().len(),
-        });
+        };
+        let header = match codec.version > PLAINTEXT_STORE_VERSION {
+            true => codec.encode_value(&(header, replica.describe_record_retention())),
+            false => codec.encode_value(&header),
+        };
         (codec, encode_frame(&[encode(&label), header].concat()))
     }
 
     /// Returns the frame that holds the logs `ids`.
     pub fn encode_group(&self, replica: &Replica, ids: Range<usize>) -> Vec<u8> {
+        let starts = replica.list_logs()[ids.clone()].iter().map(|log| log.get_entries().get_start());
         let logs = replica.list_logs()[ids].iter().map(|log| LogSnapshot {
             archived: log.get_entries().get_archived().clone(),
             content: StoredContent::new(log.get_content()),
             chain: encode_chain(log.get_chain().list_segments(), log.get_finalized()),
         });
         encode_frame(&match self.version > PLAINTEXT_STORE_VERSION {
-            true => self.encode_value(&Vec::from_iter(logs)),
+            true => self.encode_value(&Vec::from_iter(starts.zip(logs))),
             false => self.encode_value(&Vec::from_iter(logs.map(|log| log.map_content(StoredContent::into_accounts)))),
         })
     }
@@ -170,7 +179,7 @@ impl SnapshotCodec {
         network: &Hash,
         owner: Option<ChargerId>,
         cipher: &StoreCipher,
-    ) -> Result<(Self, SnapshotHeader<'static>), NodeError> {
+    ) -> Result<(Self, (SnapshotHeader<'static>, RecordRetention)), NodeError> {
         let (codec, mut reader) = (Self::new(read_version(SNAPSHOT_FILE, payload)?, cipher), Reader::new(payload));
         let label: SnapshotLabel = reader.read_value().map_err(|_| report_corruption())?;
         if label.network != *network {
@@ -178,18 +187,21 @@ impl SnapshotCodec {
         }
         let header = codec.decrypt(reader.get_rest()).filter(|_| label.owner == owner);
         let header = header.ok_or(NodeError::ForeignDataDirectory)?;
+        if codec.version > PLAINTEXT_STORE_VERSION {
+            return Ok((codec, decode(&header).map_err(|_| report_corruption())?));
+        }
         let header = decode_frame_payload::<SnapshotHeader, SnapshotHeader>(SNAPSHOT_FILE, codec.version, &header)?;
-        Ok((codec, header))
+        Ok((codec, (header, RecordRetention::default())))
     }
 
-    fn decode_group(&self, payload: &[u8]) -> Result<LogGroup<StoredContent<'static>>, StorageError> {
+    fn decode_group(&self, payload: &[u8]) -> Result<Vec<StartedLog>, StorageError> {
         let payload = self.decrypt(payload).ok_or_else(report_corruption)?;
         if self.version > PLAINTEXT_STORE_VERSION {
             return decode(&payload).map_err(|_| report_corruption());
         }
         let LogGroup(logs) =
             decode_frame_payload::<LogGroup<StoredAccounts>, LogGroupV1>(SNAPSHOT_FILE, self.version, &payload)?;
-        Ok(LogGroup(logs.into_iter().map(|log| log.map_content(StoredContent::Applied)).collect()))
+        Ok(logs.into_iter().map(|log| (None, log.map_content(StoredContent::Applied))).collect())
     }
 }
 
@@ -204,7 +216,7 @@ pub(super) fn decode_snapshot_chains(
         *codec = Some(SnapshotCodec::decode_header(payload, &identity.network, identity.get_voter(), &cipher)?.0);
         return Ok(Vec::new());
     };
-    Ok(codec.decode_group(payload)?.0.into_iter().map(|log| log.chain).collect())
+    Ok(codec.decode_group(payload)?.into_iter().map(|(_, log)| log.chain).collect())
 }
 
 impl Store {
@@ -216,10 +228,10 @@ impl Store {
         convictions: &mut Convictions,
     ) -> Result<Option<u16>, NodeError> {
         let Some(payload) = read_next_frame(replica.get_data_disk(), SNAPSHOT_FILE, offset)? else { return Ok(None) };
-        let (codec, snapshot) =
+        let (codec, (snapshot, retention)) =
             SnapshotCodec::decode_header(&payload, &self.network, replica.get_voter(), replica.get_store_cipher())?;
         snapshot.public_records.iter().for_each(|record| replica.apply_public_record(record));
-        replica.restore_records(snapshot.record_index.into_owned(), snapshot.held_records);
+        replica.restore_records(snapshot.record_index.into_owned(), snapshot.held_records, retention);
         *convictions = snapshot.evidence.into_owned();
         replica.extend_logs(snapshot.log_count);
         let mut next_offset = *offset;
@@ -232,8 +244,7 @@ impl Store {
             if is_prefix_intact {
                 *offset = next_offset;
             }
-            let LogGroup(group) = codec.decode_group(&payload)?;
-            for (id, stored) in (first_id..snapshot.log_count).zip(group) {
+            for (id, (start, stored)) in (first_id..snapshot.log_count).zip(codec.decode_group(&payload)?) {
                 let stored = stored.map_content(StoredContent::into_content);
                 let prefix = stored.content.get_prefix();
                 // A damaged length can skip more than one frame.
@@ -248,7 +259,7 @@ impl Store {
                     return Err(NodeError::NotProvisioned(KeyGuard::FILE));
                 }
                 let segments = SegmentReader::new(replica.get_directory()).read_stored(&stored.chain, |_, _| None);
-                replica.restore_log(ChargerId::from_index(id), stored.archived, stored.content);
+                replica.restore_log(ChargerId::from_index(id), (start, stored.archived), stored.content);
                 segments
                     .map_err(|_| report_corruption())?
                     .into_iter()

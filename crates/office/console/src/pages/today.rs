@@ -187,7 +187,9 @@ impl TaskList<'_> {
                 AlarmKind::LogBlocked => "/validators",
                 AlarmKind::RetirementDelayed => "/proofs",
                 AlarmKind::PaidTwice => "/payouts",
-                AlarmKind::DutyFailed | AlarmKind::NoMirror | AlarmKind::PassphraseUnseen => "/audit",
+                AlarmKind::DutyFailed | AlarmKind::NoMirror | AlarmKind::PassphraseUnseen | AlarmKind::BackupTooOld => {
+                    "/audit"
+                }
                 AlarmKind::ValidatorsWeakened | AlarmKind::ValidatorsOverdue | AlarmKind::ToleranceReduced => {
                     "/validators"
                 }

@@ -14,13 +14,17 @@ use crate::Phone;
 use crate::record_cache::measure_record;
 use crate::relay::Relay;
 use crate::release_demand::ReleaseDemand;
+use crate::snapshot_cache::SnapshotDemand;
 
 /// One partition of a full cache takes a slow phone about 0.1 s to load, which a payment may have to wait for.
 const SEGMENT_PARTITION_COUNT: usize = 32;
 const RELEASE_PARTITION_COUNT: usize = 8;
 const FIRST_RELEASE_PARTITION: usize = SEGMENT_PARTITION_COUNT + 4;
 const CHECKPOINT_PARTITION: usize = FIRST_RELEASE_PARTITION + RELEASE_PARTITION_COUNT;
-pub(super) const PARTITION_COUNT: usize = CHECKPOINT_PARTITION + 1;
+const SNAPSHOT_DEMAND_PARTITION: usize = CHECKPOINT_PARTITION + 1;
+/// After the demand, without which the cache takes no piece.
+const SNAPSHOT_PIECE_PARTITION: usize = SNAPSHOT_DEMAND_PARTITION + 1;
+pub(super) const PARTITION_COUNT: usize = SNAPSHOT_PIECE_PARTITION + 1;
 
 /// What replaying the files would yield. It shares its data with the cache.
 #[derive(Default)]
@@ -33,6 +37,8 @@ pub(super) struct Baseline {
     release_pieces: [Vec<Arc<ReleasePiece>>; RELEASE_PARTITION_COUNT],
     release_demand: ReleaseDemand,
     checkpoints: CheckpointCache,
+    snapshot_demand: SnapshotDemand,
+    snapshot_pieces: Vec<Arc<ReleasePiece>>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,6 +48,8 @@ pub(super) enum Partition {
     KeyPages,
     ReleaseDemand,
     Checkpoints,
+    SnapshotDemand,
+    SnapshotPieces,
     /// The logs whose index has this remainder.
     Segments(usize),
     /// The release pieces whose index has this remainder.
@@ -72,6 +80,8 @@ impl Partition {
             2 => Self::KeyPages,
             3 => Self::ReleaseDemand,
             CHECKPOINT_PARTITION => Self::Checkpoints,
+            SNAPSHOT_DEMAND_PARTITION => Self::SnapshotDemand,
+            SNAPSHOT_PIECE_PARTITION => Self::SnapshotPieces,
             FIRST_RELEASE_PARTITION.. => Self::Releases(index - FIRST_RELEASE_PARTITION),
             _ => Self::Segments(index - 4),
         }
@@ -85,6 +95,8 @@ impl Partition {
             Self::KeyPages => format!("{prefix}key-pages"),
             Self::ReleaseDemand => format!("{prefix}piece-demand"),
             Self::Checkpoints => format!("{prefix}checkpoints"),
+            Self::SnapshotDemand => format!("{prefix}snapshot-demand"),
+            Self::SnapshotPieces => format!("{prefix}snapshot-pieces"),
             Self::Segments(remainder) => format!("{prefix}segments-{remainder}"),
             Self::Releases(remainder) => format!("{prefix}releases-{remainder}"),
         }
@@ -98,6 +110,8 @@ impl Partition {
             Self::KeyPages => relay.key_pages.list_pages().map(measure_key_page).sum(),
             Self::ReleaseDemand => encode(&relay.releases.demand).len(),
             Self::Checkpoints => relay.checkpoints.measure_bytes(),
+            Self::SnapshotDemand => encode(&relay.snapshots.demand).len(),
+            Self::SnapshotPieces => relay.snapshots.list_pieces().map(|piece| piece.bytes.len()).sum(),
             Self::Releases(remainder) => {
                 list_release_pieces(remainder, relay).iter().map(|piece| piece.bytes.len()).sum()
             }
@@ -145,6 +159,16 @@ impl Partition {
                 let saved = std::mem::replace(&mut baseline.checkpoints, relay.checkpoints.cache.clone());
                 relay.checkpoints.encode_changes(&if is_rewrite { CheckpointCache::default() } else { saved })
             }
+            Self::SnapshotDemand => {
+                let saved = std::mem::replace(&mut baseline.snapshot_demand, relay.snapshots.demand.clone());
+                let saved = if is_rewrite { SnapshotDemand::default() } else { saved };
+                (saved != relay.snapshots.demand).then(|| encode(&relay.snapshots.demand))
+            }
+            Self::SnapshotPieces => {
+                let current = relay.snapshots.list_pieces().cloned().collect();
+                let pieces = take_additions(&mut baseline.snapshot_pieces, current, is_rewrite);
+                (!pieces.is_empty()).then(|| encode(&pieces))
+            }
             Self::ReleaseDemand => (baseline.release_demand != relay.releases.demand).then(|| {
                 baseline.release_demand = relay.releases.demand.clone();
                 encode(&baseline.release_demand)
@@ -189,6 +213,17 @@ impl Partition {
                 phone.relay.store.baseline.checkpoints = phone.relay.checkpoints.cache.clone();
                 result
             }
+            Self::SnapshotDemand => frames.last().into_iter().try_for_each(|frame| {
+                relay.snapshots.demand = decode(frame)?;
+                relay.store.baseline.snapshot_demand = relay.snapshots.demand.clone();
+                Ok(())
+            }),
+            Self::SnapshotPieces => frames.iter().try_for_each(|frame| {
+                // It drops the pieces that no charger lacks, so no frame lists evictions.
+                decode::<Vec<_>>(frame)?.into_iter().for_each(|piece| _ = relay.snapshots.receive_piece(piece));
+                relay.store.baseline.snapshot_pieces = relay.snapshots.list_pieces().cloned().collect();
+                Ok(())
+            }),
             Self::ReleaseDemand => frames.last().into_iter().try_for_each(|frame| {
                 relay.releases.demand = decode(frame)?;
                 relay.store.baseline.release_demand = relay.releases.demand.clone();

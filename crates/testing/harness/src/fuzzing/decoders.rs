@@ -3,12 +3,14 @@
 use cowbridge_ledger::{Authorizations, Chain, Citations, LogState};
 use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{
-    Certificate, ChargerId, Claim, Entry, Evidence, Genesis, LedgerFormat, LedgerKey, PrivateRecord, Proof,
-    PublicRecord, SegmentReader, SegmentWriter, Side, Statement, StatementDecoder, StatementEncoder, TopUpRequest,
-    TransferList, WalletUpdate, decode_listed_items,
+    Certificate, ChargerId, Claim, Entry, Evidence, FileDigest, Genesis, LedgerFormat, LedgerKey, PrivateRecord, Proof,
+    PublicRecord, SegmentReader, SegmentWriter, Side, SnapshotDescriptor, Statement, StatementDecoder,
+    StatementEncoder, TopUpRequest, TransferList, WalletUpdate, decode_listed_items,
 };
 use cowbridge_storage::frames::read_frames;
-use cowbridge_sync::{CheckpointCache, DEFAULT_WINDOW_BYTES, KeyPageCache, KeyPosition, Link, Message, Salt, Summary};
+use cowbridge_sync::{
+    CheckpointCache, DEFAULT_WINDOW_BYTES, KeyPageCache, KeyPosition, Link, Message, Salt, SnapshotRequest, Summary,
+};
 
 use crate::Founding;
 
@@ -33,6 +35,11 @@ fn apply_entries(bytes: &[u8], format: LedgerFormat) {
             assert_eq!((&state, &postings), (&before, &Vec::new()));
         }
     }
+    let canonical = state.encode_canonical(Founding::get_default()).unwrap();
+    assert_eq!(
+        LogState::decode_canonical(&canonical).unwrap().encode_canonical(Founding::get_default()),
+        Ok(canonical)
+    );
 }
 
 /// No signature may verify. Read without that check, the segments must survive merging and encoding.
@@ -78,7 +85,7 @@ pub fn fuzz_statement(bytes: &[u8]) {
 pub fn fuzz_message(bytes: &[u8]) {
     let (founding, Some((&selector, bytes))) = (Founding::get_default(), bytes.split_first()) else { return };
     match selector % 8 {
-        0 => _ = (decode::<PublicRecord>(bytes), decode::<PrivateRecord>(bytes)),
+        0 => _ = (decode::<PublicRecord>(bytes), decode::<PrivateRecord>(bytes), LogState::decode_canonical(bytes)),
         1 => _ = (decode::<WalletUpdate>(bytes), decode::<TopUpRequest>(bytes), read_frames(bytes)),
         2 => _ = decode::<Genesis>(bytes).map(|genesis| genesis.unseal_openings(&LedgerKey([0; 32]))),
         3 => {
@@ -111,10 +118,18 @@ pub fn fuzz_message(bytes: &[u8]) {
             Ok(Message::Checkpoint(update)) => {
                 let (cache, directory) = (CheckpointCache::default(), founding.get_directory());
                 let wire = cache.expand_update(update, directory, &Salt::default());
+                wire.iter().for_each(|wire| _ = SnapshotDescriptor::from_checkpoint(&wire.checkpoint));
                 let certificate = wire.and_then(|wire| Certificate::verify(wire, directory, |_, _| None).ok());
                 assert!(certificate.is_none_or(|certificate| certificate.list_signatures().is_empty()));
             }
             Ok(Message::Shortfall(shortfall) | Message::TransientShortfall(shortfall)) => _ = shortfall.check_limits(),
+            Ok(Message::SnapshotRequests(requests)) => {
+                let requests = SnapshotRequest::check_limits(requests).unwrap_or_default();
+                requests.iter().for_each(|request| _ = request.missing.list_indexes(100, &Salt::default()));
+            }
+            Ok(Message::SnapshotPiece(piece)) => {
+                assert!(!FileDigest { size: 100_000, root: piece.root }.contains_piece(&piece))
+            }
             Ok(Message::RecordRequest(request)) => _ = request.optional_records.decode_set(),
             Ok(Message::Records(runs)) => {
                 let (records, _) = founding.get_directory().verify_record_runs(runs, |_| None).unwrap_or_default();

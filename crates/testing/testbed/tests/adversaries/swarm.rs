@@ -157,6 +157,16 @@ fn promises_hold_while_chargers_follow_valleys() {
     check_seeds(&Vec::from_iter(read_seeds(100..160)), |seed| limit_applied_logs(draw_replay(seed)));
 }
 
+/// Each charger exceeds its disk budget, and so keeps moving its archive to new files.
+#[test]
+fn promises_hold_while_chargers_clean_their_archives() {
+    check_seeds(&Vec::from_iter(read_seeds(160..190)), |seed| {
+        let mut replay = limit_applied_logs(draw_replay(seed));
+        replay.tuning.disk_budget_bytes = 10_000;
+        replay
+    });
+}
+
 /// Reads a case as release 0.1.0 generated and planned it, so that no later generator or planner can change it.
 fn load_recorded_case(seed: u64) -> Replay {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/adversaries/cases/{seed}"));

@@ -1,0 +1,36 @@
+# Valley snapshots and pruning
+
+After five years a charger of the full region held 7.6 GB, and a new one needed all of it before it could check an entry. A *valley snapshot* replaces a valley's history by its certified state. Pruning then deletes history that the office holds in two backups. [Architecture](../docs/architecture.md#valley-snapshots) says how both work, and [the protocol](../docs/protocol.md#valley-snapshots) has the bytes. The node's own file `snapshot` is unrelated.
+
+## Decisions
+
+| Decision | Why | Rejected |
+| --- | --- | --- |
+| The canonical state has each channel's root, computed by hashing the last verified link back | Nodes differ in which links they have seen, and every link hashes to the root. No store changes | Storing the root too: 16 bytes per account, and old stores would need a replay |
+| A state lies at the start of the log's last block | A node holds only whole blocks and a tip with a signed head | A state at the head needs partial blocks in the archive and on the wire |
+| A snapshot is built by a replay from the previous one | The checked state is ahead of it, and changes between steps | Freezing a copy of each state: memory, and only the proposer knows the lengths in time |
+| Every checkpoint repeats the newest snapshot | Gossip keeps one certificate per valley, and any of them must tell a new charger where to start | Carrying an old certificate with the pieces: its plan may be closed |
+| A new snapshot is proposed only in every fourth round | A validator that holds other records cannot sign it, and the other rounds must still give certificates | |
+| The header has earlier hashes at doubling distances | A node whose guard names an earlier accept starts at most twice as far back, and can check its fingerprint | Dropping the ballot: the validator might contradict its own accept |
+| The live records are part of the snapshot | The certificate vouches for the selection, so a node can stop asking for the others | A list from the office: it does not know what a valley has deposited by then |
+| Pieces travel only on request, and a waiting charger refuses the entries that they replace | Otherwise old entries take the windows. It takes them again after 16 contacts without a piece | Spreading snapshots like releases: every charger would pay for 40 of them every five weeks |
+| The archive is a set of files, and a pass copies what must stay out of the oldest | Deleting a file frees space on every file system, and a crash only wastes the copies | Punching holes: frames of all logs are interleaved, and are smaller than a page |
+| The watermark is the second-newest verified backup | One backup may be lost or unreadable | |
+
+## Why pruning loses no sale
+
+An entry is pruned only if it is final, lies below the watermark and a certified snapshot, and is in no valley that the charger belongs to or votes on. The office signs a watermark only for a backup that it has read back, once a later one includes it. So a restore from either needs only entries above the watermark, which nobody prunes. `crates/cli/tests/processes/pruning.rs` restores the office with no other source than the charger that has pruned.
+
+Nothing in the data directory refers to a file when it is deleted: the pass rewrites the indexes, the node writes its own snapshot, and only then truncates the file. The harness fails each write of a pass in turn.
+
+## Limits
+
+- A charger that starts from a snapshot never fetches the earlier entries, even of its own valley. Over the years the office's backups become the only sure copies of old history.
+- A validator checks that a grant is live by the deposits alone. If a tampered charger cites an older one, validators that have pruned it fetch it again from the office, and that log waits meanwhile.
+- A charger that has pruned the grant of a followed account's last deposit leaves that row out of its reports.
+- A charger that loses its data directory, and whose guard names an accept that all its sources have pruned, keeps recovering that log. It still sells, and the valley's own chargers have the entries.
+- A later snapshot does not raise a checkpoint's rank, so it is certified only along with new entries.
+- A validator that has started from a snapshot signs no checkpoint until a phone has brought it the valley's last transfer list.
+- A lying proposer can get a snapshot of old lengths certified, which delays a useful one by an interval. It can at most double the rate of builds.
+- The single archive of an earlier release is emptied in one pass, which needs twice its size free.
+- A bundle carries no snapshot, because a charger does not store certificates.
