@@ -1,37 +1,53 @@
 # Sizing rescue allowances
 
-**Decision.** The treasurer signs one total in days of sales. The office divides it into caps, and refits them daily by the final debts.
+**Decision.** The treasurer names a served share, and a model finds the smallest total that serves it. The office divides the total into caps by each charger's visitors, and refits them daily in small steps. Where a cap is nearly full, it repays checked advances from the reserve, and its answers carry other drivers' repayments.
 
-**Problem.** A treasurer can judge "three days of sales", but not a cap in kWh for each of 1,800 chargers. Traffic also shifts, and a lowered cap can be cited by a charger that has not heard.
+**Problem.** `rural` served 97% with ten days of sales, and 89% with three and phones online every other day. A trace of every offer (seed 1, 80 chargers) showed one cause: a full cap. The driver limit refused 0.01% and the driver's credit nothing. 29% of the demand needs an advance, which stayed on its cap for 10 to 17 days without internet and 7 to 12 with it.
 
-## Chosen
+All figures are `cowbridge sim`, one run each. The total bounds the loss in every variant.
 
-- **One signed total.** The office raises a cap only while the sum of the exposures stays within it. A tenth starts unassigned, because a reduction frees nothing for about two finality times.
-- **First caps follow sales to the power of 0.75.** A quiet charger's debts vary more, relative to their mean. The exponent was reasoned, and no other was measured. `rescue-allowance.md` found proportional caps worse than equal ones; that was with repayment orders.
-- **The signal for refitting is the final debt.** The office cannot see refusals: they write no entry. A cap that is 60% owed is doubled. Caps that are under a quarter owed fall by 30%, and only as far as the raises need. The caps themselves are the only state, so a restored office continues.
+## Caps
 
-## Results
+`rural` 1 with 80 chargers, no internet, 7 days of sales (18.8 MWh).
 
-`cowbridge sim` on `roaming-fraud` 2, with 60 chargers and 67 kB. The limit of the time to finality is 48 / 67 h.
+| First caps | Unassigned | Daily fitting | Served, % |
+| --- | --- | --- | --- |
+| Sales^0.75 | 10% | Double at 60% owed, lower by 30% | 96.5 |
+| Sales^0.75 | 0 | None | 97.2 |
+| Visitors^0.5 | 0 | None | 98.1 |
+| **Visitors^0.5** | 3% | Raise by 25% at 85% owed, lower by 10% | 97.9 |
 
-| Days of sales | 0 | 0.25 | 0.5 | 1 | 2 | 3 |
-| --- | --- | --- | --- | --- | --- | --- |
-| Served, % | 81.4 | 87.3 | 93.4 | 98.9 | 100.0 | 100.0 |
-| Finality, h | 52 / 74 | 51 / 73 | 51 / 73 | 52 / 74 | 52 / 74 | 52 / 74 |
-| Served when wallets still moved surplus, at 8 Wh per byte | 81.8 | 89.6 | 95.6 | 99.5 | 100.0 | 100.0 |
-| Finality then | 57 / 91 | 59 / 95 | 59 / 92 | 59 / 87 | 59 / 89 | 60 / 96 |
+- *Visitors* is the sum of each driver's mean session at the charger. In logarithms, it predicts the advances with a residual of 0.27; sales leave 0.31.
+- The earlier fitting chased noise: a quiet charger's debts pass 60% by chance. No fitting is best here, but new chargers and years of drift need it.
+- On `roaming-fraud` 1 (40 chargers, 8 days), half a day of sales serves 94.6% instead of 94.0%, with the exponent 0.5 or 0.7. The cheats' loss is then 288 instead of 267 kWh, because the caps bind less. With three days it is 289 kWh before and after.
 
-On the whole `roaming-fraud` 2 / 3 / 4, the p99 fell from 1.06 / 1.17 / 1.16 times the limit to 1.03 / 1.06 / 1.07 between the same two builds. They also differ in gossip, so not all of that is from the transfers.
-Equal caps of 1,400 kWh, also three days, served 99.5% of seed 1 in an earlier build. **What the daily refitting gains by itself was not measured:** at three days it raises few caps. It is there for new chargers and for years of drift, which only unit tests cover.
+## Freeing the cap
+
+| Step | Workload | Served, % |
+| --- | --- | --- |
+| Answers carry repayments that the office can see, and the charger deposits them before its offer | `rural` 1, 80 chargers, online, 3 days | 92.1 before and after: without a reserve, hardly any repayment exists |
+| That, the caps above, and wallets that repay from their reserve | The same | 98.9 |
+| Answers to offline wallets carry the valley's last top-ups | `rural` 1, no internet, 10 days | 98.4 before (over the first 80 of 84 days), 98.8 after |
+| The office repays a checked advance that any phone brings | The model only: `rural` 1, online, 3 days | 97.3 before, 98.0 after |
+
+With all steps, `rural` 51 / 52 / 53 without internet serves 98.7 / 99.0 / 99.2% with ten days (highest caps: 100.7 / 102.1 / 103.6 MWh).
+
+In the model, a reserve that never runs out would serve 99.3% instead of 98.4% online. A larger reserve does not buy that: a minimum of 2, 3 or 4 sessions instead of 1.1 serves 98.4, 98.2 and 97.7%, because the chargers then hold less.
 
 ## The expected served share
 
-A full simulation takes minutes and is absent from the product build. The estimate trains the wallet's own forecast on the first half of the past sessions, and places top-ups for the second half. It takes 1 s for 300 chargers and 3 s for 1,800, reading the file included.
+A simulation takes minutes and is absent from the product build. The model takes under a second per total on `rural`, and the search needs seven.
 
-| Without an allowance, % | `roaming` 2 | `medium` 2 | `uneven` 2 | Workplace |
-| --- | --- | --- | --- | --- |
-| Estimate, with the true size of a top-up | 76 | 90 | 83 | 69 |
-| Estimate, with 150 kWh assumed | 78 | 88 | 81 | 69 |
-| `sim` (`medium` and `uneven` in release 0.1.0) | 75.4 | 94.7 | 86.6 | 67.8 |
+The first model trained on half of the past sessions, replayed the rest, and freed a cap one day after the top-up. That is shorter than one top-up interval on `rural`, and it reported its ceiling of 99% for a measured 97%. The present one continues the sessions for twelve weeks, and passes grants from phone to charger.
 
-The size matters, so it became an option. The ledger holds only sessions that were served, so an estimate from it is too high until an allowance is in force; the command says so.
+| How the sessions continue | 80 chargers, no internet: no allowance / 3 / 7 days, % |
+| --- | --- |
+| `sim`, before answers carried top-ups | 76.6 / 89.0 / 97.8 |
+| Chance visits go to any charger of a single visit | 85.2 / 95.2 / 99.5 |
+| To one that the driver has not used. Quiet chargers get too many | 79.2 / 90.1 / 97.1 |
+| Each single visit is drawn once per round; answers carry top-ups | 79.9 / 91.4 / 98.5 |
+| The same with modified Kneser-Ney discounts | 72.7 / 84.9 / 94.6 |
+| The same with 1.2 times the plain discount | 78.2 / 90.1 / 98.0 |
+| **With 1.1 times** | 79.0 / 90.6 / 98.1 |
+
+The factor, and a top-up at 40% of its size, were chosen on seed 1. On `rural` 51 / 52 / 53 with ten days, the model expects 98.5 / 98.8 / 98.8%, within 0.4 points. Far below 99% it is 1 to 2.5 points too high. It knows of no newcomers, moves or cheats: on `roaming` it expects 80% without an allowance, where `sim` serves 75%. The ledger holds only sessions that were served, so an estimate from it is too high until an allowance is in force; the command says so.

@@ -30,14 +30,14 @@ def test_wallet_and_office_avoid_a_declared_outage_and_say_why(cooperative: Coop
     balance = json.loads(cooperative.run_command(*PHONE, "balance", "--json"))
     assert balance["total_wh"] == 50_000
     assert "C0" not in [credit["charger"] for credit in balance["available"]]
-    plan = [*PHONE, "plan", "C0", "--kwh=10", f"--date={stop_day}"]
+    plan = [*PHONE, "plan", "C0", "--kwh=1", f"--date={stop_day}"]
     assert period in cooperative.run_command(*plan, is_failure_expected=True)
     assert "No plans" in cooperative.run_command(*PHONE, "plan", "--list")
 
     cooperative.run_office("outage", "cancel", "C0")
     assert cooperative.run_office("outage", "list") == []
-    cooperative.answer_request("phone", "top-up", "--kwh=10", "--reference=DESK")
-    assert "C0 already holds 10 kWh" in cooperative.run_command(*plan)
+    cooperative.answer_request("phone", "top-up", "--kwh=1", "--reference=DESK")
+    assert "C0 already holds 1 kWh" in cooperative.run_command(*plan)
 
 
 def test_refuses_an_impossible_outage(cooperative: Cooperative) -> None:
