@@ -30,7 +30,7 @@ All figures are `cowbridge sim`, one run each. The total bounds the loss in ever
 | Answers to offline wallets carry the valley's last top-ups | `rural` 1, no internet, 10 days | 98.4 before (over the first 80 of 84 days), 98.8 after |
 | The office repays a checked advance that any phone brings | The model only: `rural` 1, online, 3 days | 97.3 before, 98.0 after |
 
-With all steps, `rural` 51 / 52 / 53 without internet serves 98.7 / 99.0 / 99.2% with ten days (highest caps: 100.7 / 102.1 / 103.6 MWh).
+With all steps, `rural` 51 / 52 / 53 without internet serves 98.7 / 99.0 / 99.2% with ten days (highest caps: 100.7 / 102.1 / 103.6 MWh). Online with three days and 80 chargers, those seeds serve 99.3 / 99.2 / 99.5% (10.1 / 10.5 / 10.0 MWh); the model expects 99.1 / 98.9 / 98.9%. With 300 chargers it expects 98.2%, which was not measured.
 
 In the model, a reserve that never runs out would serve 99.3% instead of 98.4% online. A larger reserve does not buy that: a minimum of 2, 3 or 4 sessions instead of 1.1 serves 98.4, 98.2 and 97.7%, because the chargers then hold less.
 
