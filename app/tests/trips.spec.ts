@@ -21,6 +21,9 @@ test.beforeEach(async ({ cooperative, driver }) => {
   await cooperative.advanceClock(1.5 * 86_400 - (Math.floor(Date.now() / 1000) % 86_400));
   await driver.advanceDays(0);
   await driver.joinWithCredit([HOME_CHARGER, "Sawmill"]);
+  // These tests are about transfers, and a recall into the reserve would move the same credit.
+  await driver.chooseReserve("0");
+  await driver.openRoute("/");
 });
 
 test("stops share the credit, are sent from any charger, and outlast an earlier purchase", async ({
