@@ -16,10 +16,14 @@ const MIN_GAP_S: i64 = 3_600;
 /// The contacts must span this long before they say anything about the driver.
 const MIN_OBSERVED_S: f64 = DAY_S / 2.0;
 const HALF_LIFE_S: f64 = 30.0 * DAY_S;
-/// Counted as one observation.
-const PRIOR_GAP_S: f64 = 4.0 * DAY_S;
+/// Counted as one observation. It is long, so that a few contacts that are close by chance start no large reserve.
+const PRIOR_GAP_S: f64 = 8.0 * DAY_S;
 /// A driver who waits longer for the next contact gets no reserve.
-const MAX_WAIT_S: f64 = 7.0 * DAY_S;
+const MAX_WAIT_S: f64 = 4.0 * DAY_S;
+/// One long absence or clock step must not outweigh the following weeks.
+const MAX_GAP_S: f64 = 21.0 * DAY_S;
+/// A shorter silence never shows that the driver has stopped going online.
+const MIN_SILENCE_S: f64 = 7.0 * DAY_S;
 /// A Settlement record without its parts, and one part with its deposit.
 const RECORD_BYTES: f64 = 30.0;
 const PART_BYTES: f64 = 10.0;
@@ -58,8 +62,7 @@ impl OnlineHistory {
         if gap_s.is_some_and(|gap_s| gap_s.unsigned_abs() < MIN_GAP_S as u64) {
             return false;
         }
-        // One long absence or clock step must not outweigh the following weeks.
-        let gap_s = (gap_s.unwrap_or(0) as f64).clamp(0.0, 3.0 * MAX_WAIT_S);
+        let gap_s = (gap_s.unwrap_or(0) as f64).clamp(0.0, MAX_GAP_S);
         let retention = libm::exp2(-gap_s / HALF_LIFE_S);
         self.gap_sum_s = self.gap_sum_s * retention + gap_s;
         self.gap_square_sum = self.gap_square_sum * retention + gap_s * gap_s;
@@ -73,7 +76,7 @@ impl OnlineHistory {
         let silence_s = time.saturating_sub(self.last_time?) as f64;
         let wait_s = (self.gap_square_sum + PRIOR_GAP_S * PRIOR_GAP_S) / (2.0 * (self.gap_sum_s + PRIOR_GAP_S));
         // One in 150 exponential gaps is that long.
-        let has_stopped = silence_s > (5.0 * wait_s).max(MAX_WAIT_S);
+        let has_stopped = silence_s > (5.0 * wait_s).max(MIN_SILENCE_S);
         (self.gap_sum_s >= MIN_OBSERVED_S && wait_s <= MAX_WAIT_S && !has_stopped).then_some(wait_s)
     }
 }

@@ -36,7 +36,7 @@ fn wait_follows_the_gaps_and_not_the_number_of_contacts() {
     let weekly_times = (0..12).map(|week| week * 7 * DAY_S);
     let bursts = weekly_times.clone().flat_map(|time| (0..240).map(move |minute| time + 60 * minute));
     for wait_days in [estimate_wait_days(weekly_times, 78 * DAY_S), estimate_wait_days(bursts, 78 * DAY_S)] {
-        assert!(wait_days.is_some_and(|days| (3.0..3.6).contains(&days)), "wait_days={wait_days:?}");
+        assert!(wait_days.is_some_and(|days| (3.3..3.8).contains(&days)), "wait_days={wait_days:?}");
     }
 }
 
@@ -44,13 +44,14 @@ fn wait_follows_the_gaps_and_not_the_number_of_contacts() {
 fn new_rare_and_ended_contacts_give_no_estimate() {
     assert_eq!(estimate_wait_days([0, 7_200], 7_200), None);
     assert_eq!(estimate_wait_days((0..9).map(|month| month * 30 * DAY_S), 240 * DAY_S), None);
+    assert_eq!(estimate_wait_days([0, 12 * DAY_S], 12 * DAY_S), None);
     let estimate_on_day = |day| estimate_wait_days((0..=30).map(|day| day * DAY_S), day * DAY_S);
     assert_eq!([36, 38].map(|day| estimate_on_day(day).is_some()), [true, false]);
 }
 
 #[test]
 fn reserve_grows_with_the_frequency_of_contacts() {
-    let [often, rarely] = [1.0, 7.0].map(|days| plan_reserve(build_policy(days), 200_000, &[]));
+    let [often, rarely] = [1.0, 4.0].map(|days| plan_reserve(build_policy(days), 200_000, &[]));
     assert!(often.target_wh > rarely.target_wh && rarely.target_wh >= rarely.minimum_wh && rarely.minimum_wh >= 15_000);
     let offline = ReservePolicy { wait_s: None, minimum_wh: None };
     assert_eq!(plan_reserve(offline, 200_000, &[]), ReservePlan::default());

@@ -10,7 +10,7 @@ use cowbridge_office_service::restore::Resume;
 use cowbridge_office_service::{Actor, Execute, ServiceError};
 use cowbridge_phone::{PlanOutlook, ReservePlan, ReserveRequest};
 use cowbridge_protocol::{ChargerId, MAX_AMOUNT_WH, RESERVE, Signed};
-use cowbridge_treasury::Account::PrepaidCredit;
+use cowbridge_treasury::Account::{Chargebacks, PrepaidCredit};
 use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::{Cooperative, copy_directory};
@@ -172,6 +172,23 @@ fn two_copies_of_the_office_grant_one_request_once() {
 }
 
 #[test]
+fn member_owes_what_a_clone_has_got_twice_from_a_restored_office() {
+    let mut cooperative = create_cooperative();
+    cooperative.back_up_office();
+    let mut clone = cooperative.clear_relay_cache(0);
+    let request = clone.sign_reserve_request(Vec::new(), sign_needs(&cooperative, &[(PASS, 40_000)]).value.plan);
+    clone.apply_update(&cooperative.call(GrantReserve { request }).update).unwrap();
+    cooperative.restore_on_new_machine();
+    cooperative.spread_updates();
+    cooperative.call(Resume::default());
+    assert_eq!(send_needs(&mut cooperative, &[(OTHER, 40_000)]), [(OTHER, 40_000)]);
+    cooperative.service.as_ref().unwrap().find_wallet_update(&clone.build_request(Vec::new())).unwrap();
+    cooperative.call(Resume::default());
+    cooperative.spread_updates();
+    assert_eq!(cooperative.get_balances_minor([PrepaidCredit, Chargebacks]), [-5_600, 1_600]);
+}
+
+#[test]
 fn recalled_credit_is_granted_only_once_it_is_final() {
     let mut cooperative = Cooperative::new(1);
     cooperative.phones[0].set_usual_chargers(&[HOME]).unwrap();
@@ -212,6 +229,8 @@ fn reserve_returns_to_the_chargers_only_if_a_silent_driver_goes_on_charging() {
     (0..2).for_each(|_| _ = cooperative.spread_updates());
     assert_eq!(buy_energy(&mut cooperative, HOME, 100_000), 40_000);
     assert_balance(&mut cooperative, 0);
+    let amounts_wh = Vec::from_iter(cooperative.get_statement(0, None).grants.iter().map(|grant| grant.amount_wh));
+    assert_eq!(amounts_wh, [100_000, 40_000], "the statement omits the empty grant");
 }
 
 #[test]
@@ -229,9 +248,12 @@ fn wallet_keeps_a_reserve_only_while_it_goes_online() {
     };
     go_online(&mut cooperative);
     assert!(!collect_payment(&mut cooperative, "P0"), "one contact shows no habit");
-    cooperative.advance_time(DAY_S);
-    go_online(&mut cooperative);
+    for _ in 0..10 {
+        cooperative.advance_time(DAY_S);
+        go_online(&mut cooperative);
+    }
     assert!(collect_payment(&mut cooperative, "P1"));
+    go_online(&mut cooperative);
     let reserve_wh = get_reserve_wh(&cooperative);
     cooperative.import_payments("P2,M0,12.00");
     cooperative.call(DeliverPayments);

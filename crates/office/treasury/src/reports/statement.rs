@@ -200,7 +200,7 @@ impl<'a> Statements<'a> {
                 payments: self.list_payment_rows(&member, first, last)?,
                 grants: self.treasury.query_rows(
                     "SELECT record, kind, amount_wh, name AS stranded_at FROM grants LEFT JOIN chargers ON charger = grants.stranded_at
-                     WHERE period BETWEEN ? AND ? AND driver = ? ORDER BY record",
+                     WHERE period BETWEEN ? AND ? AND driver = ? AND amount_wh > 0 ORDER BY record",
                     (first, last, member.driver),
                 )?,
                 account_lines: list_account_lines(self.treasury, &member, (first, last))?,
