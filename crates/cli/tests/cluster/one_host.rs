@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::process::Stdio;
 
 use cowbridge_protocol::ChargerId;
@@ -177,4 +178,26 @@ fn fails_when_a_charger_process_dies_unexpectedly() {
     assert!(!process.0.wait().unwrap().success());
     assert!(stderr.contains("the process of charger=1 ended unexpectedly"), "{stderr}");
     assert_eq!(count_data_directories(&fixture, "record"), 0);
+}
+
+#[test]
+fn chargers_continue_in_successor_logs_after_the_loss_of_two_valleys() {
+    let options = GeneratorOptions { charger_count: 12, valley_count: 4, driver_count: 30, ..Default::default() };
+    let fixture = Fixture::with_scenario(&GeneratorOptions { day_count: 8, drain_day_count: 12, ..options });
+    let mut scenario = Scenario::load(&fixture.get_path("scenario")).unwrap();
+    let valleys = Vec::from_iter(BTreeSet::from_iter(scenario.chargers.iter().map(|charger| charger.valley.clone())));
+    let lost_chargers = (0..).zip(&scenario.chargers).filter(|(_, charger)| valleys[2..].contains(&charger.valley));
+    scenario.faults = lost_chargers
+        .map(|(target, _)| Fault { time: DAY_S * 3 / 2, until: None, target, kind: FaultKind::Destroy })
+        .collect();
+    scenario.write(&fixture.get_path("scenario")).unwrap();
+    fixture.run_command("sim scenario --output-directory sim");
+    fixture.run_command("cluster scenario --output-directory cluster --max-overlap 0");
+    fixture.assert_same_record("sim", "cluster");
+    assert_eq!(fixture.read_file("sim/abandoned_logs.csv"), fixture.read_file("cluster/abandoned_logs.csv"));
+    let updates = fixture.read_file("sim/updates.csv");
+    let rows = updates.lines().filter(|line| line.contains("successor_final"));
+    let times = Vec::from_iter(rows.map(|line| line.split(',').next().unwrap().parse::<i64>().unwrap()));
+    let decision_time = DAY_S * 5 / 2;
+    assert!(times.len() == 6 && times.iter().all(|time| time - decision_time < 7 * DAY_S), "{times:?}");
 }

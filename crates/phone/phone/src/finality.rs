@@ -1,5 +1,5 @@
 //! Decides when a receipt is shown as final. The phone cannot evaluate a quorum, so it requires that one charger's claim
-//! is backed by a second charger.
+//! is backed by a second charger. All logs of one charger count as one witness.
 
 use std::collections::BTreeSet;
 
@@ -33,9 +33,12 @@ impl Phone {
         if receipts.is_empty() {
             return Ok(());
         }
+        let (log, get_voter) = (witness, |log| self.get_directory().get_voter(log));
+        let witness = log.map(get_voter);
         // The only installed charger decides alone.
-        let is_second_charger =
-            |id| Some(id) != witness && self.is_usable(id) && !self.wallet.unavailable.uninstalled.contains(&id);
+        let is_second_charger = |id| {
+            Some(get_voter(id)) != witness && self.is_usable(id) && !self.wallet.unavailable.uninstalled.contains(&id)
+        };
         let doubted_witness =
             witness.filter(|_| self.get_directory().list_chargers().any(|(id, _)| is_second_charger(id)));
         let is_final = |receipt: &mut Receipt| {
@@ -52,7 +55,7 @@ impl Phone {
             }
             (watched.is_final, watched.is_disputed) = (true, false);
             // The issuer may have signed a receipt that differs from the accepted entry, so others are asked too.
-            witness == Some(watched.receipt.terms.charger)
+            log == Some(watched.receipt.terms.charger)
         });
         let witness_count = wallet.finality_witnesses.len();
         for (receipt, witness) in receipts.iter().zip(doubted_witness.into_iter().cycle()) {

@@ -3,16 +3,16 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use cowbridge_fba::PlanId;
+use cowbridge_fba::{PlanId, QuorumSet};
 use cowbridge_harness::{Cooperative, Founding, Machine, OPENING_WH};
 use cowbridge_node::NodeError;
 use cowbridge_office::{
     AbandonedLogs, Balances, ChargerLifecycle, DutyKind, LateSales, LedgerKeyChanger, LogAbandoner, LogEnding,
-    OfficeError, Replacements, ValidatorPlanner, list_duties,
+    OfficeError, PlanPublisher, Replacements, ValidatorPlanner, ValidatorSets, list_duties,
 };
 use cowbridge_protocol::{ChargerId, DriverId, LedgerFormat, Operation, Scope, TransferOrder};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
-use cowbridge_sync::Refusal;
+use cowbridge_sync::{ReceiptStatus, Refusal};
 
 use crate::automatic_plans::DAY_S;
 
@@ -342,6 +342,21 @@ fn pending_transfer_is_not_reissued() {
     );
     assert_eq!(get_reissued_wh(&cooperative, SELLER), REST_WH - 2_000);
     assert_cap_holds(&mut cooperative);
+}
+
+#[test]
+fn receipt_is_final_on_the_word_of_a_sole_validator_that_writes_a_successor_log() {
+    let mut cooperative = Cooperative::new(&FOUNDING);
+    let sets = [("valley", &QuorumSet::new_flat(1, [SELLER]))];
+    let plans = ValidatorSets::new(&cooperative.office).draft_plans(&sets.into(), true).unwrap();
+    PlanPublisher::new(&mut cooperative.office).publish_plans(plans, 0).unwrap();
+    run_days(&mut cooperative, 1, &ALL);
+    let successor = abandon_logs(&mut cooperative, [SELLER]);
+    run_days(&mut cooperative, 3, &ALL);
+    assert_eq!(cooperative.buy_energy(DRIVER, SELLER, 1_000).unwrap().terms.charger, successor);
+    cooperative.plug_in(DRIVER, SELLER, 0, usize::MAX);
+    let receipts = cooperative.phones[DRIVER.to_index()].list_receipts().unwrap();
+    assert_eq!(receipts[0].status, ReceiptStatus::Final);
 }
 
 #[test]

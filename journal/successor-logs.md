@@ -1,0 +1,49 @@
+# Successor logs
+
+**Decision.** A blocked log is never repaired. The treasurer abandons it, and its charger continues in a log with a new
+index, under a plan that is fixed in the same record. The charger keeps its key, and votes under its first index. The
+successor's first entry cites the old log's terminal entry. Once that is final, the office books the old log up to that
+head, and reissues what is left.
+
+## The problem
+
+Only a log's own validators can decide its switch entry. If they are lost, nobody can tell that from a closed road, so
+nobody else may decide a position that they could still decide.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| New validators take over the same chain | Rejected. A position has two sets. The model finds conflicting final entries with a forking origin and a returning quorum (`ContinuationInPlace`) |
+| The office declares the old prefix final | Rejected. Finality would rest on one key, of which a restore makes two copies |
+| `replace-charger`, with a new key | Rejected. It needs a visit, and takes the charger out of every other log's set just when validators are scarce |
+| A new index with the same key | Chosen. Retirement, late sales, replacement grants and the wallets' redirection apply as they are |
+| Reissue as a compensation | Rejected. Two copies of the office would each pay. A replacement grant states its total, so it is idempotent |
+| A record that confirms the old log's pending transfers | Not built. It would be a second source of finality. Their credit stays in doubt |
+
+## Rules, and what the model finds without each
+
+| Rule | Defect | Violates |
+| --- | --- | --- |
+| The old log keeps its validators | `ContinuationInPlace` | Agreement |
+| An index gets one first plan. A restored office reserves it for one log and plan | `RepeatedStart` | Agreement |
+| The decision closes the lost plans | `ClosedPlanCertificate` | Certified finality |
+| The guard of the old log is frozen before the move | `UnguardedMove` | Escrow limit |
+| Nothing is reissued at the decision, which may take days to reach the charger | `ReissueAtDecision` | Escrow limit |
+| The cited head must be a terminal entry | `ReissueWithoutTerminalEntry` | Escrow limit |
+| The citing entry must be final | `ReissueBeforeFinality` | Single reissue |
+| Reissues do not add up | `AdditiveReissue` | Single reissue |
+
+The four exhaustive checks have one validator per set and 0.3 to 1.8 million states. Random runs have two sets of five with a
+Byzantine member. The model assumes that an index is started once; the reservations that ensure it have harness tests.
+
+## What the decision cannot give
+
+- A forking origin can cite a terminal entry on one branch while the returning quorum finalizes a sale on another. The model
+  reaches that state. The two entries convict the origin, and the member, who authorized both sales, owes the surplus.
+  Waiting for the old quorum's last claims would prevent it, but that is the stall itself.
+- We expected the final prefixes of abandoned logs to converge. In one run of 80 chargers, one of 43 did not: 8 chargers
+  had one more final entry than the other 38. Promise 6 needs the validators that are lost, so `check` compares only the
+  other logs, and reports the unequal ones.
+- Validators first listed each abandoned log in every statement, like any stopped log with pending entries. Nothing
+  depends on those claims, so they no longer do.

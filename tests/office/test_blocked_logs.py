@@ -1,0 +1,50 @@
+"""The treasurer abandons logs whose validators are destroyed, on the command line and in the console."""
+
+import pytest
+from console_page import confirm_preview, follow_links, log_in, submit_form
+from cooperative import Cooperative
+from playwright.sync_api import Page
+
+pytest_plugins = ["office_fixtures"]
+
+
+def spread_among_survivors(cooperative: Cooperative) -> None:
+    for name in 4 * ["office", "C0", "C1"] + ["office"]:
+        cooperative.plug_in("phone", name)
+    cooperative.run_office("run-duties")
+
+
+@pytest.mark.parametrize("uses_console", [False, True])
+def test_charger_continues_in_successor_log(cooperative: Cooperative, page: Page, uses_console: bool) -> None:
+    console = cooperative.start_all()
+    cooperative.fund_phone()
+    cooperative.spread_updates()
+    cooperative.run_office("activate-format", "--force")
+    assert "no log is blocked" in cooperative.get_office_error("abandon-log", "--blocked")
+    for name in ["C2", "C3"]:
+        cooperative.stop_process(name)
+        cooperative.run_office("retire", name, "--destroyed")
+    cooperative.plug_in("phone", "C0", "--kwh=20")
+    spread_among_survivors(cooperative)
+    assert cooperative.get_terms_wh() == [50_000, 0, 50_000, 0, 0]
+
+    if uses_console:
+        log_in(page, console)
+        follow_links(page, "Chargers", "Validators", "Abandon the blocked logs")
+        submit_form(page)
+        confirm_preview(page, "This cannot be undone", "continue in a successor log: 2")
+    else:
+        preview = cooperative.run_office("abandon-log", "--blocked", "--dry-run")
+        assert [log["charger"] for log in preview["logs"] if log["has_successor"]] == ["C0", "C1"]
+        assert cooperative.run_office("abandon-log", "--blocked")["logs"] == preview["logs"]
+    spread_among_survivors(cooperative)
+    cooperative.stop_process("C0")
+    cooperative.start_process("C0", "charger", "--config", "C0/charger.toml", "run")
+    cooperative.addresses["C0"] = cooperative.wait_for_event("C0", "listening for phones")["address"]
+    spread_among_survivors(cooperative)
+    assert cooperative.get_terms_wh() == [50_000, 20_000, 30_000, 0, 0]
+
+    cooperative.plug_in("phone", "C0", "--kwh=30")
+    spread_among_survivors(cooperative)
+    assert cooperative.get_terms_wh() == [50_000, 50_000, 0, 0, 0]
+    assert sorted(payout["payable_minor"] for payout in cooperative.run_office("payouts")) == [600, 900]
