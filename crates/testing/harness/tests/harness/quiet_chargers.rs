@@ -120,18 +120,19 @@ fn first_short_window_finalizes_the_own_valley_and_then_the_one_with_its_validat
 
 #[test]
 fn statements_of_a_valley_wait_until_the_charger_can_verify_them() {
-    let mut case_count = 0;
+    let mut held_counts = Vec::new();
     sweep_first_windows(|cooperative, window_bytes| {
         let summary = read_quiet_summary(cooperative);
         // The window has ended within valley 0. What no block could use may hold some of the four statements.
         if summary.get_log(ChargerId(0)).end > 0 && summary.get_log(ChargerId(2)).end == 0 {
             let held =
                 summary.statements.iter().filter(|position| position.signer < ChargerId(4) && position.counter > 0);
-            assert!(held.count() < 4, "window_bytes={window_bytes}");
-            case_count += 1;
+            held_counts.push(held.count());
         }
     });
-    assert!(case_count > 0);
+    // Only a remainder of almost a whole block holds a quorum's.
+    held_counts.sort();
+    assert!(matches!(held_counts[..], [.., 0..3, 0..4]), "held_counts={held_counts:?}");
 }
 
 #[test]
