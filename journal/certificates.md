@@ -42,6 +42,13 @@
 | The office | Relays only | It bills what votes have finalized |
 | Aggregate signatures | Not built | Half-aggregation saves at most half, and stops a party from sending only the signatures that its peer lacks. BLS needs new keys |
 
+**Cost.** `medium-faults` with `--chargers 100 --area-scale 0.6 --days 5 --seed 7`, before and after. The second build also has the other changes of this format.
+
+| | Without checkpoints | With them |
+| --- | --- | --- |
+| Time to finality, p50 / p99 | 46.5 / 68.8 h | 46.4 / 68.7 h |
+| Bytes per contact, up / down | 4,685 / 34,497 | 4,963 / 37,267 |
+
 ## The model
 
 `model/regions/certificates.rs` adds one certifying node to the [model of regions](model-checking.md). It either holds entries and votes, or holds only certificates. Signatures need no state, since an honest node may have signed any prefix of its final head. Byzantine signers also sign a head that the origin never did. Agreement, single credit and the replacement of credit now count certified heads too, and a certified transfer can be cited.

@@ -121,7 +121,7 @@ fn first_short_window_finalizes_the_own_valley_and_then_the_one_with_its_validat
 #[test]
 fn statements_of_a_valley_wait_until_the_charger_can_verify_them() {
     let mut held_counts = Vec::new();
-    sweep_first_windows(|cooperative, window_bytes| {
+    sweep_first_windows(|cooperative, _| {
         let summary = read_quiet_summary(cooperative);
         // The window has ended within valley 0. What no block could use may hold some of the four statements.
         if summary.get_log(ChargerId(0)).end > 0 && summary.get_log(ChargerId(2)).end == 0 {
