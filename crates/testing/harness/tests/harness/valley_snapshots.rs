@@ -449,3 +449,25 @@ fn crash_at_any_write_of_a_start_from_a_snapshot_loses_nothing() {
         }
     }
 }
+
+#[test]
+fn transfer_that_the_lists_of_a_certified_valley_have_dropped_arrives_with_its_snapshot() {
+    let (mut cooperative, mut branch) = (create_history(), Branch::new(&FOUNDING, LONG_LOG));
+    branch.append_transfer(DriverId(2), REMOTE, TRANSFER_WH);
+    branch.append_filler(LONG_LENGTH - 1, 0);
+    branch.append_transfer(DriverId(2), NEWCOMER, 1_000);
+    // A list has the last 128 transfers of a log.
+    (0..128).for_each(|_| branch.append_transfer(DriverId(1), REMOTE, 100));
+    branch.append_transfer(DriverId(2), NEWCOMER, 2_000);
+    for id in VALIDATORS {
+        cooperative.machines[id].charger.get_node_mut().receive_segments(&branch.encode()).unwrap();
+    }
+    cooperative.gossip_among(&VALIDATORS);
+    certify_snapshot_among(&mut cooperative, SELLER, &VALIDATORS);
+    cooperative.machines[NEWCOMER].charger.get_node_mut().force_valley_state("valley-0", Some(ValleyState::Certified));
+    deliver_certificates(&mut cooperative, NEWCOMER);
+    cooperative.gossip_among(&[SELLER, NEWCOMER]);
+    assert!(get_replica(&cooperative, NEWCOMER).get_start_length(LONG_LOG) > 0);
+    let receipt = cooperative.buy_energy(DriverId(2), NEWCOMER, 2 * OPENING_WH).unwrap();
+    assert_eq!(receipt.terms.paid_wh, OPENING_WH + 3_000);
+}
