@@ -42,8 +42,13 @@ Byzantine member. The model assumes that an index is started once; the reservati
 - A forking origin can cite a terminal entry on one branch while the returning quorum finalizes a sale on another. The model
   reaches that state. The two entries convict the origin, and the member, who authorized both sales, owes the surplus.
   Waiting for the old quorum's last claims would prevent it, but that is the stall itself.
-- We expected the final prefixes of abandoned logs to converge. In one run of 80 chargers, one of 43 did not: 8 chargers
-  had one more final entry than the other 38. Promise 6 needs the validators that are lost, so `check` compares only the
+- We expected the final prefixes of abandoned logs to converge. In two runs of 80 chargers, 1 of 43 and 9 of 42 did
+  not. Promise 6 needs the validators that are lost, so `check` compares only the
   other logs, and reports the unequal ones.
 - Validators first listed each abandoned log in every statement, like any stopped log with pending entries. Nothing
   depends on those claims, so they no longer do.
+
+## Which logs `--blocked` takes
+
+With only the logs of the alarm `log_blocked`, a valley whose set had lost destroyed and silent validators together was
+listed 8 days after the report, in a run of 80 chargers. So silent validators count as lost in a set that also has a destroyed one.

@@ -43,14 +43,19 @@ impl<'a> LostSets<'a> {
         !remove_refusing_validators(self.office, plan, set.clone()).is_satisfied_by(&is_voting)
     }
 
-    /// Returns whether something waits for lost validators in `log`, whose charger is out of service.
+    /// Returns whether something waits for lost validators in `log`. Silence may be a closed road, so it blocks the log of
+    /// an active charger only together with a reported destruction.
     fn is_blocked(&self, log: ChargerId) -> bool {
         let (node, replica) = (&self.office.node, self.office.node.get_replica());
         let Some(plan) = node.find_succession(log).and_then(|it| it.find_plan(replica.get_final_plan(log))) else {
             return false;
         };
         if node.is_in_good_standing(log) {
-            return self.is_lost(plan.plan, plan.federation.get_own_set());
+            let (set, get_service) =
+                (plan.federation.get_own_set(), |id| self.statuses.get_status(id).standing.service);
+            let has_destroyed_member =
+                || set.collect_nodes().into_iter().any(|id| get_service(id) == Service::Destroyed);
+            return self.is_lost(plan.plan, set) && (get_service(log) != Service::Active || has_destroyed_member());
         }
         let has_pending_entries =
             replica.get_held_length(log) > replica.get_final_length(log) && node.find_conviction(log).is_none();
@@ -78,8 +83,7 @@ impl<'a> LogAbandoner<'a> {
         for valley in &valleys {
             let (lost_sets, valley_logs) =
                 (LostSets::new(office, &statuses, valley), list_valley_chargers(office, &valley.valley));
-            let is_out_of_service = |log| statuses.get_status(log).standing.service != Service::Active;
-            logs.extend(valley_logs.into_iter().filter(|&log| is_out_of_service(log) && lost_sets.is_blocked(log)));
+            logs.extend(valley_logs.into_iter().filter(|&log| lost_sets.is_blocked(log)));
         }
         logs.retain(|&log| !PendingLogs::new(office).is_unissued(log));
         Ok(logs)

@@ -360,6 +360,18 @@ fn receipt_is_final_on_the_word_of_a_sole_validator_that_writes_a_successor_log(
 }
 
 #[test]
+fn silent_validator_blocks_a_log_once_another_is_reported_destroyed() {
+    let mut cooperative = create_blocked_cooperative();
+    Replacements::new(&mut cooperative.office).set_destroyed_chargers(Vec::new());
+    run_days(&mut cooperative, 10, &SURVIVORS);
+    for (destroyed_chargers, is_blocked) in [(vec![], false), (vec![ChargerId(0)], true)] {
+        Replacements::new(&mut cooperative.office).set_destroyed_chargers(destroyed_chargers);
+        let logs = LogAbandoner::new(&mut cooperative.office).list_blocked_logs(cooperative.time).unwrap();
+        assert_eq!(logs.contains(&SELLER), is_blocked);
+    }
+}
+
+#[test]
 fn decision_is_refused_twice_and_before_format_4() {
     static OLD_FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(8).with_format(LedgerFormat::VERSION_3));
     let draft_abandonment =
