@@ -43,8 +43,8 @@ pub use account::{
 pub use branch::{MAX_BRANCH_BLOCK_COUNT, MAX_REQUESTED_HEAD_COUNT, RequestedHead, trace_branch};
 pub use charger_set::ChargerSet;
 pub use checkpoints::{
-    CheckpointCache, CheckpointId, CheckpointPosition, CheckpointQueue, CheckpointSubject, CheckpointUpdate,
-    HeldCheckpoint, HeldTransfers, ReceivedCheckpoint, TransferUpdate, ValleyCheckpoints,
+    CertifiedValleys, CheckpointCache, CheckpointId, CheckpointPosition, CheckpointQueue, CheckpointSubject,
+    CheckpointUpdate, HeldCheckpoint, HeldTransfers, ReceivedCheckpoint, TransferUpdate, ValleyCheckpoints,
 };
 pub use evidence::{AccusationClass, EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT};
 pub use history::{

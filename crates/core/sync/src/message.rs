@@ -112,6 +112,8 @@ pub enum Message {
     /// Precedes the summary of either end, unless it would be empty.
     SnapshotRequests(Vec<crate::SnapshotRequest>),
     SnapshotPiece(Arc<ReleasePiece>),
+    /// Precedes the summary of a charger. See [`Summary::followed_logs`](crate::Summary::followed_logs).
+    FollowedValleys(Vec<ChargerId>),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -158,6 +160,7 @@ impl Message {
             | Self::ReceiptStatuses(_)
             | Self::Summary(_)
             | Self::KeyPositions(_)
+            | Self::FollowedValleys(_)
             | Self::Shortfall(_)
             | Self::TransientShortfall(_)
             | Self::SnapshotRequests(_)

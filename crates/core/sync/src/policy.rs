@@ -14,13 +14,14 @@ impl Share {
     pub const ALL: Self = Self::new(1, 1);
     pub const HALF: Self = Self::new(1, 2);
     const NONE: Self = Self::new(0, 1);
+    const UNLIMITED: Self = Self::new(usize::MAX, 1);
 
     pub(crate) const fn new(numerator: usize, denominator: usize) -> Self {
         Self { numerator, denominator }
     }
 
     pub fn scale_bytes(self, byte_count: usize) -> usize {
-        byte_count / self.denominator * self.numerator
+        (byte_count / self.denominator).saturating_mul(self.numerator)
     }
 }
 
@@ -41,6 +42,10 @@ pub struct Limits {
     pub history_requests: Share,
     /// Certificates and proposals. More of them follow the entries, if bytes are left.
     pub checkpoints: Share,
+    /// In a short upload, the certificates that are small beside the entries that they add. A new charger needs all.
+    pub overdue_certificates: Share,
+    /// There, the other certificates of the valleys that the upload does not finalize by statements.
+    pub certificates: Share,
     /// One log, until all others have had their turn.
     pub log: Share,
 }
@@ -53,6 +58,8 @@ pub const LIMITS: Limits = Limits {
     relayed_key_pages: Share::new(1, 512),
     history_requests: Share::new(1, 16),
     checkpoints: Share::new(1, 64),
+    overdue_certificates: Share::HALF,
+    certificates: Share::new(1, 16),
     log: Share::new(1, 8),
 };
 
@@ -61,9 +68,12 @@ pub struct Sizes {
     pub operations_bytes: usize,
     pub authorizations_bytes: usize,
     pub segment_header_bytes: usize,
+    /// In a certificate, with its hash.
+    pub certified_head_bytes: usize,
 }
 
-pub const SIZES: Sizes = Sizes { operations_bytes: 8, authorizations_bytes: 20, segment_header_bytes: 88 };
+pub const SIZES: Sizes =
+    Sizes { operations_bytes: 8, authorizations_bytes: 20, segment_header_bytes: 88, certified_head_bytes: 37 };
 
 /// Each share is of the bytes that are left at its turn.
 #[derive(Clone, Copy)]
@@ -134,6 +144,8 @@ pub struct UploadPolicy {
     pub records: Share,
     /// Of the window: the newest records that the charger lacks, which follow the entries unless they are urgent.
     pub deferred_records: Share,
+    /// Of the window.
+    pub checkpoints: Share,
     pub statements: Share,
     /// If it is set, statements go valley by valley with the entries, and only if they are this much newer than the
     /// charger's. Otherwise all precede the entries.
@@ -148,6 +160,7 @@ impl UploadPolicy {
         download_reserve: Share::new(1, 16),
         records: Share::new(1, 3),
         deferred_records: Share::NONE,
+        checkpoints: LIMITS.checkpoints,
         statements: Share::new(1, 3),
         min_bundled_lead_minutes: None,
         branches: Share::new(1, 2),
@@ -162,7 +175,8 @@ impl UploadPolicy {
     };
     /// For a low-traffic charger that is more than a window behind.
     const BANDWIDTH_LIMITED_RESERVE: Share = Share::new(1, 256);
-    /// The limit keeps a charger that is overloaded for good applying entries, and not only finalizing them.
+    /// The limit keeps a charger that is overloaded for good applying entries, and not only finalizing them. One that names
+    /// its valleys needs none: it then follows fewer, and records precede the entries of the others.
     const DEFERRED_RECORDS: Share = Share::new(3, 2);
     /// The phones that bridge two valleys are those whose uploads would fill a short window.
     const ACCUSED_PREFIX_RESERVE: Share = Share::new(1, 3);
@@ -171,12 +185,13 @@ impl UploadPolicy {
     pub fn select(charger: &Summary, is_bandwidth_limited: bool, needs_prefix: bool) -> Self {
         let mut policy = if charger.is_low_traffic { Self::LOW_TRAFFIC } else { Self::USUAL };
         if is_bandwidth_limited {
-            policy.download_reserve = Self::BANDWIDTH_LIMITED_RESERVE;
+            (policy.download_reserve, policy.checkpoints) = (Self::BANDWIDTH_LIMITED_RESERVE, Share::NONE);
         } else if needs_prefix {
             policy.download_reserve = Self::ACCUSED_PREFIX_RESERVE;
         }
         if charger.defers_records {
-            policy.deferred_records = Self::DEFERRED_RECORDS;
+            policy.deferred_records =
+                if charger.followed_logs.is_some() { Share::UNLIMITED } else { Self::DEFERRED_RECORDS };
         }
         policy
     }

@@ -7,12 +7,14 @@ use cowbridge_protocol::{
     ChargerId, Directory, FlightRecorder, Side, Statement, StatementEncoder, ValleyIndex, Valleys,
 };
 
-use crate::Sender;
+use crate::{CertifiedValleys, Sender};
 
 /// The statements of one flight, which share one coding however many other messages come between them.
 pub struct StatementQueue<'s> {
     /// In order of priority, each with its lead in minutes. `None` once sent.
     flight: Vec<Option<(u32, &'s Arc<Statement>)>>,
+    /// Only [`Self::send_rest`] sends these.
+    deferred: Vec<Option<(u32, &'s Arc<Statement>)>>,
     /// What statements may still take ahead of entries.
     budget_bytes: usize,
     encoder: StatementEncoder<'s>,
@@ -24,6 +26,7 @@ impl<'s> StatementQueue<'s> {
     pub fn new(flight: Vec<(u32, &'s Arc<Statement>)>, budget_bytes: usize) -> Self {
         Self {
             flight: flight.into_iter().map(Some).collect(),
+            deferred: Vec::new(),
             budget_bytes,
             encoder: StatementEncoder::default(),
             recorder: FlightRecorder::default(),
@@ -33,6 +36,13 @@ impl<'s> StatementQueue<'s> {
     /// Spares a receiver that uses the cache of `directory` the decoding. Call it before the first statement is sent.
     pub fn with_memo(self, directory: &'s Directory) -> Self {
         Self { recorder: FlightRecorder::new(directory, self.estimate_bytes()), ..self }
+    }
+
+    /// Leaves the statements that are superseded by `certified` to [`Self::send_rest`]. Idle validators sign one a day.
+    pub fn defer_superseded(&mut self, certified: &CertifiedValleys) {
+        let is_superseded =
+            |item: &mut Option<(u32, &Arc<Statement>)>| item.is_some_and(|it| certified.supersedes(it.1));
+        self.deferred.extend(self.flight.extract_if(.., is_superseded));
     }
 
     /// Estimates how much of the budget the unsent statements need.
@@ -77,6 +87,7 @@ impl<'s> StatementQueue<'s> {
 
     /// Sends all unsent statements that fit into the window.
     pub fn send_rest(&mut self, sender: &mut Sender) {
+        self.flight.append(&mut self.deferred);
         self.budget_bytes = usize::MAX;
         self.send_budgeted(sender);
     }

@@ -113,6 +113,9 @@ pub struct Summary {
     pub checkpoints: Option<Vec<CheckpointPosition>>,
     /// Likewise in a message of its own.
     pub snapshot_requests: Vec<crate::SnapshotRequest>,
+    /// Likewise, from a charger: one log of each valley that it applies or follows, nearest first. Of the others it
+    /// requests the certificates, and entries only with spare bytes. With `None` it follows all.
+    pub followed_logs: Option<Vec<ChargerId>>,
     pub extensions: Extensions,
 }
 
@@ -262,6 +265,7 @@ impl Summary {
             keys: Vec::new(),
             checkpoints: None,
             snapshot_requests: Vec::new(),
+            followed_logs: None,
         })
     }
 }

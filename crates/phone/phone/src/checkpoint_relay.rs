@@ -8,7 +8,7 @@ use cowbridge_protocol::{
     Certificate, ChargerId, Checkpoint, DecodeError, Directory, ListedItem, TransferList, ValleyIndex, VerifyError,
     WireCertificate, decode_listed_items,
 };
-use cowbridge_sync::policy::LIMITS;
+use cowbridge_sync::policy::{LIMITS, SIZES, Share};
 use cowbridge_sync::{
     CheckpointCache, CheckpointPosition, CheckpointQueue, CheckpointUpdate, HeldCheckpoint, Message,
     ReceivedCheckpoint, Salt, Sender,
@@ -24,8 +24,6 @@ const QUORUM_INTEREST_S: u64 = 30 * 86_400;
 const MAX_UNPLANNED_SIGNER_COUNT: usize = 16;
 /// Per checkpoint, where the public records do not name the validators.
 const MAX_UNKNOWN_SIGNER_COUNT: usize = 256;
-/// With its hash.
-const HEAD_BYTES: usize = 37;
 
 type StoredChanges = (Vec<(bool, WireCertificate)>, Vec<(Arc<Checkpoint>, ByteBuf)>);
 
@@ -37,12 +35,13 @@ pub(crate) struct CheckpointRelay {
 }
 
 impl CheckpointRelay {
-    /// Sends the phone's positions, and their share of the checkpoints that the charger lacks. Returns the others.
+    /// Sends the phone's positions, and `share` of the window of the checkpoints that the charger lacks. Returns the others.
     pub fn begin_exchange(
         &mut self,
         sender: &mut Sender,
         directory: &Directory,
         Recipient { summary, salt, .. }: Recipient,
+        share: Share,
         time: i64,
     ) -> CheckpointQueue {
         let Some(positions) = &summary.checkpoints else { return CheckpointQueue::default() };
@@ -60,15 +59,16 @@ impl CheckpointRelay {
             sender.limit_bytes(sender.allot_bytes(LIMITS.history_requests), |sender| sender.send_message(&message));
         }
         let mut queue = CheckpointQueue::new(&self.cache, &peer_positions, directory, salt);
-        let budget_bytes = LIMITS.checkpoints.scale_bytes(sender.get_window_bytes());
+        let budget_bytes = share.scale_bytes(sender.get_window_bytes());
         queue.send_checkpoints(sender, budget_bytes, true, |log, length| length <= summary.get_log(log).end);
         queue
     }
 
     /// Estimates the bytes of [`Self::encode_changes`] for the whole cache.
     pub fn measure_bytes(&self) -> usize {
-        let measure =
-            |it: &Certificate| size_of_val(it.list_signatures()) + it.get_checkpoint().heads.len() * HEAD_BYTES;
+        let measure = |it: &Certificate| {
+            size_of_val(it.list_signatures()) + it.get_checkpoint().heads.len() * SIZES.certified_head_bytes
+        };
         let lists = self.cache.list_valleys().filter_map(|(_, held)| held.transfers.get_list());
         let list_bytes = lists.map(|list| list.as_bytes().len());
         self.cache.list_valleys().flat_map(|(_, held)| held.list_all()).map(measure).chain(list_bytes).sum()

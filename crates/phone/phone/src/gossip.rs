@@ -36,6 +36,7 @@ pub(crate) struct PhoneGossip {
     /// See [`Summary::keys`].
     peer_keys: Vec<KeyPosition>,
     peer_checkpoints: Option<Vec<CheckpointPosition>>,
+    peer_followed_logs: Option<Vec<ChargerId>>,
     peer_shortfall: Shortfall,
     peer_snapshots: Vec<SnapshotRequest>,
     /// The lists of segments that have come ahead of a receipt.
@@ -58,6 +59,7 @@ impl PhoneGossip {
             claimed_receipts: Vec::new(),
             peer_keys: Vec::new(),
             peer_checkpoints: None,
+            peer_followed_logs: None,
             peer_shortfall: Shortfall::default(),
             peer_snapshots: Vec::new(),
             receipted_lists: Vec::new(),
@@ -126,6 +128,7 @@ impl PhoneGossip {
             (Phase::Summary, Message::ReceiptStatuses(statuses)) => self.handle_statuses(phone, &statuses)?,
             (Phase::Summary, Message::KeyPositions(keys)) => self.peer_keys = KeyPosition::check_limits(keys)?,
             (Phase::Summary, Message::CheckpointPositions(positions)) => self.peer_checkpoints = Some(positions),
+            (Phase::Summary, Message::FollowedValleys(logs)) => self.peer_followed_logs = Some(logs),
             (Phase::Summary, Message::Shortfall(shortfall)) => self.peer_shortfall = shortfall.check_limits()?,
             (Phase::Summary, Message::SnapshotRequests(requests)) => {
                 self.peer_snapshots = SnapshotRequest::check_limits(requests)?
@@ -138,6 +141,7 @@ impl PhoneGossip {
                     keys: std::mem::take(&mut self.peer_keys),
                     checkpoints: self.peer_checkpoints.take(),
                     snapshot_requests: std::mem::take(&mut self.peer_snapshots),
+                    followed_logs: self.peer_followed_logs.take(),
                     ..summary
                 };
                 phone.record_installations(|charger| summary.get_log(charger).end > 0)?;

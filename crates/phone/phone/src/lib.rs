@@ -42,6 +42,7 @@ mod snapshot_cache;
 mod upload;
 mod upload_plan;
 mod usual_chargers;
+mod valley_upload;
 mod visits;
 mod wallet;
 

@@ -3,13 +3,14 @@
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Directory, Evidence, RecordNumber, Valleys};
 use cowbridge_sync::policy::{LIMITS, SIZES, Share, UploadPolicy};
 use cowbridge_sync::{
-    ContactError, Link, LogPosition, MAX_REQUESTED_HEAD_COUNT, Message, Need, Piece, RecordRequest, RecordSet,
-    RequestedHead, Salt, Sender, StatementQueue, Summary, limit_record_runs, trace_branch,
+    CertifiedValleys, ContactError, Link, LogPosition, MAX_REQUESTED_HEAD_COUNT, Message, Need, Piece, RecordRequest,
+    RecordSet, RequestedHead, Salt, Sender, StatementQueue, Summary, limit_record_runs, trace_branch,
 };
 
 use crate::history::request_public_records;
 use crate::relay::Relay;
 use crate::upload_plan::{Recipient, UploadPlan, plan_out_of_order_blocks, plan_upload};
+use crate::valley_upload::ValleyUpload;
 use crate::visits::Visit;
 
 /// The fewest bytes that an entry takes, for bounding a list of needs by what could arrive.
@@ -99,21 +100,27 @@ impl Relay {
             self.records.find_newest_suffix(&missing, policy.deferred_records.scale_bytes(window_bytes));
         let oldest = missing.iter().cloned().flatten().take_while(|&number| number < deferred_start);
         sender.send_records(oldest, read_record, &mut records, sender.allot_bytes(policy.records));
-        let mut checkpoints = self.checkpoints.begin_exchange(&mut sender, directory, recipient, time);
+        let mut checkpoints =
+            self.checkpoints.begin_exchange(&mut sender, directory, recipient, policy.checkpoints, time);
         let mut positions = summary.statements.clone();
         positions.retain(|position| position.interest_age_hours == 0 || !is_bandwidth_limited);
         let flight = self.statements.plan_flight(&positions, salt, window_bytes);
         let mut statements = StatementQueue::new(flight, sender.allot_bytes(policy.statements)).with_memo(directory);
+        let certified = CertifiedValleys::new(&self.checkpoints.cache, summary.checkpoints.as_deref(), directory);
+        if summary.is_low_traffic || summary.lag_entry_count > 0 {
+            statements.defer_superseded(&certified);
+        }
         if policy.min_bundled_lead_minutes.is_none() {
             statements.send_budgeted(&mut sender);
         }
         self.send_requested_branches(&mut sender, &summary.requested_heads, policy.branches);
 
         let valleys = directory.get_valleys();
-        let entry_bytes = sender.count_remaining_bytes().saturating_sub(statements.estimate_bytes() + deferred_bytes);
-        let UploadPlan { leading_pieces, valley_pieces, authorized_pieces } =
-            plan_upload(&self.chains, valleys, recipient, &accused, entry_bytes);
-        if valley_pieces.is_empty() {
+        let entry_bytes =
+            sender.count_remaining_bytes().saturating_sub(statements.estimate_bytes().saturating_add(deferred_bytes));
+        let UploadPlan { leading_pieces, followed_valleys, distant_valleys, authorized_pieces } =
+            plan_upload(&self.chains, valleys, recipient, &accused, &certified, entry_bytes);
+        if followed_valleys.is_empty() {
             statements.send_budgeted(&mut sender);
         }
         let mut lengths: Box<[u32]> = summary.logs.iter().map(|position| position.end).collect();
@@ -123,16 +130,17 @@ impl Relay {
         });
         let log_share_bytes = sender.allot_bytes(LIMITS.log);
         let mut unfinished = self.send_pieces(&mut sender, &leading_pieces, log_share_bytes, summary, &mut lengths);
-        for (index, (valley, pieces)) in valley_pieces.into_iter().enumerate() {
-            // The first valley may take many windows. Its statements let it finalize in steps, and tell the charger its lag.
-            if let Some(min_lead_minutes) = policy.min_bundled_lead_minutes.filter(|_| index == 0) {
-                statements.send_valley(&mut sender, (valleys, valley), min_lead_minutes, None);
-            }
-            unfinished.extend(self.send_pieces(&mut sender, &pieces, log_share_bytes, summary, &mut lengths));
-            if let Some(min_lead_minutes) = policy.min_bundled_lead_minutes {
-                statements.send_valley(&mut sender, (valleys, valley), min_lead_minutes, Some(&lengths));
-            }
-        }
+        let mut upload = ValleyUpload {
+            relay: self,
+            summary,
+            valleys,
+            statements: &mut statements,
+            checkpoints: &mut checkpoints,
+            lengths: &mut lengths,
+            log_share_bytes,
+        };
+        upload.send_certificates(&mut sender, &distant_valleys);
+        unfinished.extend(upload.send_valleys(&mut sender, &followed_valleys, policy.min_bundled_lead_minutes));
         self.send_pieces(&mut sender, &unfinished, usize::MAX, summary, &mut lengths);
 
         sender.send_evidence(&mut evidence, usize::MAX);
@@ -147,6 +155,11 @@ impl Relay {
             send_rest(&mut sender);
         }
         sender.send_records(missing.into_iter().flatten(), read_record, &mut records, usize::MAX);
+        for valley in &distant_valleys {
+            self.send_pieces(&mut sender, &valley.certified_pieces, log_share_bytes, summary, &mut lengths);
+        }
+        let pieces = Vec::from_iter(distant_valleys.into_iter().flat_map(|valley| valley.pieces));
+        let unsent_pieces = self.send_pieces(&mut sender, &pieces, usize::MAX, summary, &mut lengths);
         if summary.is_low_traffic {
             for piece in plan_out_of_order_blocks(&self.chains, summary, &lengths) {
                 sender.send_piece(self.get_chain(piece.log), &piece, usize::MAX);
@@ -168,8 +181,9 @@ impl Relay {
         let needs_help = (summary.is_low_traffic || summary.is_far_behind(window_bytes))
             && sent_counts.fold(0, u32::saturating_add) < summary.lag_entry_count.saturating_mul(4);
         let lag_entry_count = if needs_help { summary.lag_entry_count } else { 0 };
-        for (log, _) in ChargerId::enumerate(&summary.logs).filter(|(_, position)| position.is_closed) {
-            // The charger refuses these entries, so nobody should fetch them for it.
+        let closed_logs = ChargerId::enumerate(&summary.logs).filter(|(_, position)| position.is_closed);
+        for log in closed_logs.map(|(log, _)| log).chain(unsent_pieces.iter().map(|piece| piece.log)) {
+            // The charger refuses these entries or has no room for them, so nobody should fetch them for it.
             lengths[log] = lengths[log].max(self.get_chain(log).get_end());
         }
         self.visits.record(charger, &lengths, records, lag_entry_count, summary.is_busy);
@@ -191,7 +205,7 @@ impl Relay {
 
     /// Sends up to `max_bytes` of each piece, without what the charger holds, and raises `lengths` to what it will hold.
     /// Returns the pieces that remain unfinished.
-    fn send_pieces(
+    pub(crate) fn send_pieces(
         &self,
         sender: &mut Sender,
         pieces: &[Piece],

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cowbridge_ledger::{Chain, ChainAccess, prefetch_chains};
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, EntryId, Segment, ValleyIndex, Valleys};
-use cowbridge_sync::{MAX_OUT_OF_ORDER_LEAD, NO_AUTHORIZATIONS, Piece, Salt, Shortfall, Summary};
+use cowbridge_sync::{CertifiedValleys, MAX_OUT_OF_ORDER_LEAD, NO_AUTHORIZATIONS, Piece, Salt, Shortfall, Summary};
 
 /// The other end of a contact.
 #[derive(Clone, Copy)]
@@ -52,8 +52,15 @@ fn plan_closed_log(log: ChargerId, chain: &Chain, summary: &Summary) -> Option<P
     })
 }
 
-/// Plans what continues the charger's tip of `log` or, if the tips conflict, the evidence of that.
-fn plan_pieces(log: ChargerId, chain: &Chain, recipient: Recipient, is_stripped: bool) -> [Option<Piece>; 2] {
+/// Plans what continues the charger's tip of `log` or, if the tips conflict, the evidence of that. The entries below
+/// `certified_length` need no authorizations.
+fn plan_pieces(
+    log: ChargerId,
+    chain: &Chain,
+    recipient: Recipient,
+    is_stripped: bool,
+    certified_length: u32,
+) -> [Option<Piece>; 2] {
     let position = recipient.summary.get_log(log);
     if position.is_closed {
         return [None, plan_closed_log(log, chain, recipient.summary).filter(|_| !is_stripped)];
@@ -66,7 +73,7 @@ fn plan_pieces(log: ChargerId, chain: &Chain, recipient: Recipient, is_stripped:
     let end = chain.find_contiguous_end(position.end);
     let find_unrequested = || find_unrequested_start(log, chain, recipient, end).unwrap_or(NO_AUTHORIZATIONS);
     let authorized_start = match (position.requests_authorizations, is_stripped) {
-        (true, false) => position.authorized_end,
+        (true, false) => position.authorized_end.max(certified_length),
         (false, false) => find_unrequested(),
         // A short upload repeats no entry.
         (_, true) => find_unrequested().max(position.end),
@@ -79,12 +86,35 @@ fn plan_pieces(log: ChargerId, chain: &Chain, recipient: Recipient, is_stripped:
     })
 }
 
+/// The part of a short upload that belongs to one valley.
+pub(crate) struct ValleyPieces {
+    pub valley: ValleyIndex,
+    pub pieces: Vec<Piece>,
+    /// The prefixes of `pieces` that need no statement.
+    pub certified_pieces: Vec<Piece>,
+}
+
+impl ValleyPieces {
+    fn new(valley: ValleyIndex, pieces: Vec<Piece>, summary: &Summary, certified: &CertifiedValleys) -> Self {
+        let find_prefix = |piece: &Piece| {
+            let length = certified.get_length(piece.log);
+            // The charger may have a newer certificate than the phone.
+            let length = if length > 0 { length.max(summary.get_log(piece.log).claimed_length) } else { 0 };
+            Some(piece.clone().truncate_entries(length.saturating_sub(piece.entries.start)))
+                .filter(|it| !it.entries.is_empty())
+        };
+        Self { valley, certified_pieces: pieces.iter().filter_map(find_prefix).collect(), pieces }
+    }
+}
+
 /// Entries to send, in order of priority.
 pub(crate) struct UploadPlan {
     /// Those of the accused logs come first. These are all pieces, unless the upload is short.
     pub leading_pieces: Vec<Piece>,
-    /// The others, for every valley.
-    pub valley_pieces: Vec<(ValleyIndex, Vec<Piece>)>,
+    /// The others, for every valley that the charger follows.
+    pub followed_valleys: Vec<ValleyPieces>,
+    /// Those for every other valley. They follow the records.
+    pub distant_valleys: Vec<ValleyPieces>,
     /// The entries that a short upload to a low-traffic charger has stripped, again with their authorizations.
     pub authorized_pieces: Vec<Piece>,
 }
@@ -96,19 +126,25 @@ pub(crate) fn plan_upload(
     valleys: &Valleys,
     recipient: Recipient,
     accused: &[ChargerId],
+    certified: &CertifiedValleys,
     budget_bytes: usize,
 ) -> UploadPlan {
     let Recipient { charger, summary, .. } = recipient;
-    let plan_all = |is_stripped| {
+    let plan_all = |is_stripped, get_certified_length: &dyn Fn(ChargerId) -> u32| {
         let logs = 0..chains.len().min(summary.logs.len()) as u32;
         let logs =
             prefetch_chains(logs.map(ChargerId), |log| (&chains[log], ChainAccess::Hash(summary.get_log(log).end)));
-        Vec::from_iter(logs.flat_map(|log| plan_pieces(log, &chains[log], recipient, is_stripped)).flatten())
+        Vec::from_iter(
+            logs.flat_map(|log| plan_pieces(log, &chains[log], recipient, is_stripped, get_certified_length(log)))
+                .flatten(),
+        )
     };
-    let (mut pieces, mut valley_pieces, mut authorized_pieces) = (plan_all(false), Vec::new(), Vec::new());
-    if pieces.iter().map(Piece::estimate_bytes).sum::<usize>() > budget_bytes {
+    let (mut pieces, mut authorized_pieces) = (plan_all(false, &|_| 0), Vec::new());
+    let (mut followed_valleys, mut distant_valleys) = (Vec::new(), Vec::new());
+    if estimate_bytes(&pieces) > budget_bytes {
+        pieces = plan_all(false, &|log| certified.get_length(log));
         if summary.is_low_traffic {
-            authorized_pieces = std::mem::replace(&mut pieces, plan_all(true));
+            authorized_pieces = std::mem::replace(&mut pieces, plan_all(true, &|_| 0));
             authorized_pieces.retain_mut(|piece| {
                 let start = piece.authorized_start.max(piece.entries.start);
                 piece.entries = start..piece.entries.end.min(chains[piece.log].find_authorized_end(start));
@@ -124,31 +160,49 @@ pub(crate) fn plan_upload(
             let valley = valleys.find_valley(piece.log).filter(|_| !is_leading);
             valley.map(|valley| groups[usize::from(valley)].push(piece.clone())).is_none()
         });
-        let take_group = |valley| (valley, std::mem::take(&mut groups[usize::from(valley)]));
-        valley_pieces = order_valleys(valleys, recipient).into_iter().map(take_group).collect();
+        let mut take_group =
+            |valley| ValleyPieces::new(valley, std::mem::take(&mut groups[usize::from(valley)]), summary, certified);
+        [followed_valleys, distant_valleys] = order_valleys(valleys, charger, summary, recipient.salt)
+            .map(|order| order.into_iter().map(&mut take_group).collect());
     }
     if !accused.is_empty() {
         // The smallest first, so that a false accusation against a flood cannot delay a true one.
         pieces
             .sort_by_cached_key(|piece| if accused.contains(&piece.log) { piece.estimate_bytes() } else { usize::MAX });
     }
-    UploadPlan { leading_pieces: pieces, valley_pieces, authorized_pieces }
+    UploadPlan { leading_pieces: pieces, followed_valleys, distant_valleys, authorized_pieces }
 }
 
-/// Returns all valleys in the order in which a short upload takes them. Those that the charger names lead.
+pub(crate) fn estimate_bytes(pieces: &[Piece]) -> usize {
+    pieces.iter().map(Piece::estimate_bytes).sum()
+}
+
+/// Returns the valleys that the charger follows, and the others, each in the order in which a short upload takes them. Those
+/// that its drivers wait for lead, and count as followed.
 ///
-/// A low-traffic charger gets the others in the same order from every phone. It then keeps as many valleys current as its
-/// windows allow, instead of lagging in all. A busier one gets them from a random valley on, or all phones would bring the
-/// same ones into an area that has been cut off.
-fn order_valleys(valleys: &Valleys, Recipient { charger, summary, salt, .. }: Recipient) -> Vec<ValleyIndex> {
+/// A low-traffic charger gets the rest in the same order from every phone, nearest first. It then keeps as many valleys
+/// current as its windows allow, instead of lagging in all. A busier one gets them from a random valley on, or all phones
+/// would bring the same ones into an area that has been cut off.
+fn order_valleys(
+    valleys: &Valleys,
+    charger: Option<ChargerId>,
+    summary: &Summary,
+    salt: &Salt,
+) -> [Vec<ValleyIndex>; 2] {
     let mut order = Vec::from_iter(valleys.list_valleys().map(|(valley, _)| valley));
     let own_valley = charger.and_then(|log| valleys.find_valley(log)).filter(|_| summary.is_low_traffic);
     let first_index = own_valley.map_or_else(|| salt.select_index(order.len()), usize::from);
     order.rotate_left(first_index);
-    order.sort_by_cached_key(|&valley| {
-        summary.priority_logs.iter().position(|&log| valleys.find_valley(log) == Some(valley)).unwrap_or(usize::MAX)
-    });
-    order
+    let mut ranks = vec![None; order.len()];
+    let named_logs = summary.priority_logs.iter().chain(summary.followed_logs.iter().flatten());
+    for (rank, valley) in named_logs.map(|&log| valleys.find_valley(log)).enumerate() {
+        let rank = if summary.is_low_traffic { rank } else { rank.min(summary.priority_logs.len()) };
+        valley.into_iter().for_each(|valley| _ = ranks[usize::from(valley)].get_or_insert(rank));
+    }
+    order.sort_by_key(|&valley| ranks[usize::from(valley)].unwrap_or(usize::MAX));
+    let is_followed = |&valley: &ValleyIndex| summary.followed_logs.is_none() || ranks[usize::from(valley)].is_some();
+    let distant = order.split_off(order.partition_point(is_followed));
+    [order, distant]
 }
 
 /// Plans the whole blocks beyond a gap after `lengths`, which the charger keeps until other phones close the gap.
@@ -175,4 +229,41 @@ pub(crate) fn plan_out_of_order_blocks(chains: &[Arc<Chain>], summary: &Summary,
         }
     }
     pieces
+}
+
+#[cfg(test)]
+mod tests {
+    use cowbridge_protocol::{ChargerInfo, Directory, PublicKey, Roster};
+
+    use super::*;
+
+    #[test]
+    fn valleys_go_by_priority_then_by_distance_and_those_not_followed_go_last() {
+        let describe_charger = |index| ChargerInfo {
+            name: format!("charger-{index}"),
+            key: PublicKey([0; _]),
+            valley: format!("valley-{index}"),
+            position: None,
+            daily_sessions: 1.0,
+        };
+        let (office_key, chargers) = (PublicKey([0; _]), (0..5).map(describe_charger).collect());
+        let directory =
+            Directory::new(Roster { office_key, start_time: 0, chargers, habits: None, openings_hash: [0; _] });
+        let list_logs = |indexes: &[u32]| Vec::from_iter(indexes.iter().copied().map(ChargerId));
+        // Charger 2 sends the summary. The default salt selects valley 0.
+        for (is_low_traffic, priority_logs, followed_logs, expected) in [
+            (true, vec![], None, [vec![2, 3, 4, 0, 1], vec![]]),
+            (true, vec![2, 0], None, [vec![2, 0, 3, 4, 1], vec![]]),
+            (true, vec![2, 4], Some(vec![2, 1, 0, 3, 4]), [vec![2, 4, 1, 0, 3], vec![]]),
+            (true, vec![2, 4], Some(vec![2, 1, 1, 99]), [vec![2, 4, 1], vec![3, 0]]),
+            (true, vec![], Some(vec![]), [vec![], vec![2, 3, 4, 0, 1]]),
+            (false, vec![3], None, [vec![3, 0, 1, 2, 4], vec![]]),
+            (false, vec![3], Some(vec![2, 1]), [vec![3, 1, 2], vec![0, 4]]),
+        ] {
+            let (priority_logs, followed_logs) = (list_logs(&priority_logs), followed_logs.as_deref().map(list_logs));
+            let summary = Summary { is_low_traffic, priority_logs, followed_logs, ..Summary::default() };
+            let orders = order_valleys(directory.get_valleys(), Some(ChargerId(2)), &summary, &Salt::default());
+            assert_eq!(orders.map(|order| Vec::from_iter(order.into_iter().map(usize::from))), expected, "{summary:?}");
+        }
+    }
 }

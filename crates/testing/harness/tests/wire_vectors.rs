@@ -270,6 +270,7 @@ fn build_vectors() -> Vec<Value> {
     let shortfall = Shortfall { records: records.clone(), logs: vec![(ChargerId(2), 300)], evicted_end: 64 };
     vectors.add_vector("message: shortfall", &shortfall, encode(&Message::Shortfall(shortfall.clone())));
     vectors.add_message("transient shortfall", Message::TransientShortfall(shortfall));
+    vectors.add_message("followed valleys", Message::FollowedValleys(vec![ChargerId(2), ChargerId(0)]));
     let request = RecordRequest { optional_records: records, public_records: Some(RecordRanges::default()) };
     vectors.add_vector("message: record request", &request, encode(&Message::RecordRequest(request.clone())));
     add_checkpoint_vectors(&mut vectors, &directory, &charger_key, entry_hash);

@@ -8,7 +8,7 @@ use cowbridge_protocol::{ChargerId, Proof, Scope, Side, Statement, ValleyIndex};
 use cowbridge_sync::{Insertion, Salt, StatementCache, StatementPosition};
 
 use super::committee::Committee;
-use crate::Replica;
+use crate::{Replica, ValleyState};
 
 pub(crate) struct Committees {
     policy: QuorumPolicy,
@@ -191,7 +191,7 @@ impl Committees {
         }
     }
 
-    /// Requests the statements of every member. With `defers_peripheral`, non-core ones get a low priority.
+    /// Requests the statements of every member, except in certified valleys. With `defers_peripheral`, non-core ones get a low priority.
     pub fn request_statements(&mut self, replica: &Replica, defers_non_core: bool, time: i64) {
         let mut is_requested = vec![false; replica.count_logs() as usize];
         let mut primary_counters = vec![None; replica.count_logs() as usize];
@@ -201,7 +201,8 @@ impl Committees {
                 .into_iter()
                 .for_each(|it| *it = Some(statement.counter));
         }
-        for committee in &self.committees {
+        let is_followed = |it: &&Committee| replica.get_valley_target(it.get_valley()) != ValleyState::Certified;
+        for committee in self.committees.iter().filter(is_followed) {
             // A Byzantine node's quorum set can name chargers that do not exist.
             for (id, latest) in
                 committee.list_members().filter(|(id, _)| replica.get_directory().get_charger(*id).is_some())

@@ -64,6 +64,11 @@ impl Arrivals {
         &self.recent_counts
     }
 
+    /// Estimates the entries that arrive per day, at the rate of the last hours.
+    pub fn estimate_daily_count(&self) -> usize {
+        (self.recent_counts.iter().sum::<f32>() * 86_400.0 / RECENT_TIME_CONSTANT_S) as usize
+    }
+
     /// Returns held lengths of the past with their ages in seconds, newest first.
     pub fn list_snapshots(&self) -> impl Iterator<Item = (i64, &[u32])> {
         let newest_time = self.snapshots.front().map_or(0, |(time, _)| *time);

@@ -99,10 +99,10 @@ impl Offer<'_> {
         if let Some(share) = policy.further_records {
             self.send_records(&mut sender, phone, &mut records, salt, [share; 2]);
         }
-        let budget_bytes = sender.allot_bytes(Share::HALF);
-        checkpoints.send_checkpoints(&mut sender, budget_bytes, false, holds_entries);
         statements.add_budget(sender.allot_bytes(policy.statements));
         statements.send_budgeted(&mut sender);
+        let budget_bytes = sender.allot_bytes(Share::HALF);
+        checkpoints.send_checkpoints(&mut sender, budget_bytes, false, holds_entries);
         let read_piece = |root: &_, index| self.replica.read_snapshot_piece(root, index);
         sender.send_snapshot_pieces(
             &phone.snapshot_requests,

@@ -9,9 +9,11 @@ mod overdue;
 mod priority;
 mod shortfalls;
 mod summary;
+mod window_load;
 
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DecodeError, SegmentWriter, Side};
 use cowbridge_storage::StorageError;
+use cowbridge_sync::policy::SIZES;
 use cowbridge_sync::{CheckpointCache, Salt, Shortfall, Summary};
 
 use self::arrivals::Arrivals;
@@ -19,17 +21,21 @@ use self::contact_rate::ContactRate;
 pub(crate) use self::download::RequestedRecords;
 use self::overdue::OverdueCheckpoint;
 use self::shortfalls::Shortfalls;
+use self::window_load::WindowLoad;
 use crate::Replica;
 use crate::consensus::Consensus;
 use crate::evidence::EvidenceStore;
-use crate::replica::LANE_COUNT;
+use crate::replica::{LANE_COUNT, Log};
 
 /// With one more block, a list of segments still fits into a message.
 const MAX_LIST_BYTES: usize = 64 * 1_024;
+/// One of this many contacts exchanges checkpoints in any case.
+const CHECKPOINT_CONTACT_COUNT: usize = 4;
 
 pub(crate) struct Gossip {
     arrivals: Arrivals,
     contact_rate: ContactRate,
+    window_load: WindowLoad,
     /// Phones have reported holding the own entries below this length.
     taken_length: u32,
     /// Where the window of the last download has cut the own log, unless that download started at this cursor.
@@ -60,6 +66,7 @@ impl Gossip {
             arrivals: Arrivals::default(),
             contact_rate: ContactRate::default(),
             taken_length: 0,
+            window_load: WindowLoad::default(),
             own_cursor: None,
             contact_count: 0,
             shortfalls: Shortfalls::default(),
@@ -85,6 +92,32 @@ impl Gossip {
     pub fn count_contact(&mut self, time: i64) {
         self.contact_rate.record_contact(time);
         self.contact_count += 1;
+    }
+
+    /// A busy node has enough windows, and is worth too much as a relay to follow less.
+    pub fn record_window(&mut self, window_bytes: usize, replica: &Replica) {
+        if !self.is_low_traffic() {
+            self.window_load = WindowLoad::default();
+            return;
+        }
+        let sum_logs = |count: fn(&Log) -> u32| replica.list_logs().iter().map(|log| u64::from(count(log))).sum();
+        let known_entry_count = sum_logs(|log| log.get_claimed_accepted());
+        self.window_load.record_contact(window_bytes, known_entry_count, sum_logs(Log::count_missing_entries));
+    }
+
+    /// Returns whether this contact exchanges checkpoints. While a day's arrivals exceed the window, their bytes delay
+    /// finality, so a busy node that keeps up spares most contacts. See `journal/lagging-chargers.md`.
+    pub fn exchanges_checkpoints(&self, window_bytes: usize, replica: &Replica, salt: &Salt) -> bool {
+        let max_entry_count = window_bytes / SIZES.operations_bytes;
+        self.is_low_traffic()
+            || self.arrivals.estimate_daily_count() <= max_entry_count
+            || replica.count_lag_entries() as usize > max_entry_count
+            || salt.derive_salt("checkpoint contact").select_index(CHECKPOINT_CONTACT_COUNT) == 0
+    }
+
+    /// Returns how many logs the node's windows keep current.
+    pub fn find_max_followed_count(&self, replica: &Replica) -> usize {
+        self.window_load.find_max_followed_count(replica.list_logs().len()).unwrap_or(usize::MAX)
     }
 
     pub fn record_arrivals(&mut self, replica: &Replica, time: i64) {

@@ -81,7 +81,10 @@ impl Node {
     /// Without this message, neither end sends checkpoints.
     pub(super) fn send_checkpoint_positions(&mut self, link: &mut Link, salt: &Salt, time: i64) {
         let format = LedgerFormat::VERSION_4;
-        if self.replica.get_directory().can_write_format(format) && link.get_wire_version() >= Some(format.0) {
+        if self.replica.get_directory().can_write_format(format)
+            && link.get_wire_version() >= Some(format.0)
+            && self.gossip.exchanges_checkpoints(link.get_window_bytes(), &self.replica, salt)
+        {
             let budget_bytes = LIMITS.checkpoints.scale_bytes(link.get_window_bytes());
             let is_low_traffic = self.gossip.is_low_traffic();
             let positions = self.begin_certification(time).summarize_checkpoints(salt, is_low_traffic, budget_bytes);

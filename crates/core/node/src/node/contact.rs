@@ -228,6 +228,8 @@ impl Contact {
                 }
                 node.send_checkpoint_positions(&mut self.link, &self.salt, time);
                 node.send_snapshot_requests(&mut self.link, time);
+                node.gossip.record_window(self.link.get_window_bytes(), &node.replica);
+                node.send_followed_valleys(&mut self.link);
                 let summary = node.summarize(&self.salt, time);
                 self.known_convictions =
                     summary.convicted.iter().copied().chain(accused.iter().map(|position| position.accused)).collect();

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use cowbridge_protocol::{LedgerFormat, ValleyIndex};
+use cowbridge_sync::{Link, Message};
 
 use crate::replica::HORIZON_S;
 use crate::{Node, Replica, ValleyState};
@@ -102,6 +103,22 @@ impl Node {
         &self.valley_selector.order
     }
 
+    /// Tells the phone which valleys the node follows, unless it is busy and follows all.
+    pub(super) fn send_followed_valleys(&self, link: &mut Link) {
+        let (directory, order) = (self.replica.get_directory(), self.list_valleys_by_distance());
+        let is_followed = |&&valley: &&ValleyIndex| self.replica.get_valley_target(valley) != ValleyState::Certified;
+        if directory.can_write_format(LedgerFormat::VERSION_4)
+            && link.get_wire_version() >= Some(LedgerFormat::VERSION_4.0)
+            && !order.is_empty()
+            && (self.gossip.is_low_traffic() || !order.iter().all(|valley| is_followed(&valley)))
+        {
+            let valleys = order.iter().filter(is_followed).map(|&valley| directory.get_valleys().get_valley(valley));
+            let message = Message::FollowedValleys(valleys.filter_map(|valley| valley.logs.first().copied()).collect());
+            // It must not take the bytes of a very short window.
+            link.try_send(&message, link.count_remaining_bytes() / 8 * 7);
+        }
+    }
+
     /// Selects the states, and converts the logs unless the caller does.
     pub(super) fn update_valley_states(&mut self, time: i64) {
         self.select_valley_states(Some(time));
@@ -113,7 +130,7 @@ impl Node {
         let is_overloaded = self.gossip.is_low_traffic() && self.replica.count_lag_entries() > 0;
         ValleyLimits {
             max_applied_log_count: if is_overloaded { 0 } else { self.valley_selector.max_applied_log_count },
-            max_followed_log_count: usize::MAX,
+            max_followed_log_count: self.gossip.find_max_followed_count(&self.replica),
         }
     }
 
@@ -145,6 +162,9 @@ impl Node {
         let Some(own_log) = self.replica.get_own_log() else { return };
         let (is_first_selection, has_new_logs) = (self.valley_selector.order.is_empty(), self.update_valley_order());
         let (directory, limits) = (self.replica.get_directory(), self.compute_valley_limits());
+        // Any other valley needs the quorum sets in statements to judge a certificate.
+        let valleys = directory.get_valleys().list_valleys().take(self.consensus.list_committees().len());
+        let has_short_certificates = Vec::from_iter(valleys.map(|(valley, _)| self.has_short_certificates(valley)));
         let (valleys, selector) = (directory.get_valleys(), &mut self.valley_selector);
         let is_required = |valley| {
             !directory.can_write_format(LedgerFormat::VERSION_4)
@@ -160,7 +180,11 @@ impl Node {
             log_count += count_logs(&valley);
             let forced_state = selector.forced_states.get(&valleys.get_valley(valley).name).copied();
             let selected = forced_state.unwrap_or(match log_count {
-                _ if log_count > limits.max_followed_log_count => ValleyState::Certified,
+                _ if log_count > limits.max_followed_log_count
+                    && has_short_certificates.get(usize::from(valley)) == Some(&true) =>
+                {
+                    ValleyState::Certified
+                }
                 _ if log_count > limits.max_applied_log_count => ValleyState::Followed,
                 _ => ValleyState::Applied,
             });

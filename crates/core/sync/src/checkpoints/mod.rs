@@ -5,6 +5,7 @@
 //! chargers that collect their signatures.
 
 mod cache;
+mod certified_valleys;
 mod positions;
 mod queue;
 mod transfers;
@@ -15,6 +16,7 @@ use cowbridge_protocol::{ChargerId, Checkpoint, CheckpointSignature, Hash};
 use serde::{Deserialize, Serialize};
 
 pub use self::cache::{CheckpointCache, ReceivedCheckpoint, ValleyCheckpoints};
+pub use self::certified_valleys::CertifiedValleys;
 pub use self::positions::{CheckpointId, CheckpointPosition, HeldCheckpoint};
 pub use self::queue::CheckpointQueue;
 pub use self::transfers::{HeldTransfers, TransferUpdate};

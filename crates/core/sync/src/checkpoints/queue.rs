@@ -1,12 +1,19 @@
 //! Sends a peer the checkpoints and signatures that it lacks.
 
-use cowbridge_protocol::{Certificate, ChargerId, Directory, TransferList, WireCertificate};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use cowbridge_protocol::{Certificate, ChargerId, Directory, TransferList, ValleyIndex, WireCertificate};
 
 use super::{
     CheckpointCache, CheckpointId, CheckpointPosition, CheckpointSubject, CheckpointUpdate, HeldCheckpoint,
     TransferUpdate, ValleyCheckpoints,
 };
+use crate::policy::{LIMITS, SIZES};
 use crate::{Message, Salt, Sender};
+
+/// A certificate is *overdue* once the entries that it adds are this many times its size.
+const OVERDUE_SIZE_RATIO: u64 = 8;
 
 struct QueuedCheckpoint {
     /// With only the signatures that the peer lacks and can use.
@@ -19,6 +26,9 @@ struct QueuedCheckpoint {
 
 /// What the peer lacks of one valley.
 struct QueuedValley {
+    valley: ValleyIndex,
+    /// The entries that the certificate adds to the peer's.
+    lead_entry_count: u64,
     /// The certificate, if there is one, is the first.
     checkpoints: Vec<QueuedCheckpoint>,
     /// With any log of the valley, and the lag of the peer's list.
@@ -106,7 +116,13 @@ impl QueuedCheckpoint {
 }
 
 impl QueuedValley {
-    fn new(held: &ValleyCheckpoints, position: &CheckpointPosition, directory: &Directory, salt: &Salt) -> Self {
+    fn new(
+        valley: ValleyIndex,
+        held: &ValleyCheckpoints,
+        position: &CheckpointPosition,
+        directory: &Directory,
+        salt: &Salt,
+    ) -> Self {
         let proposals = held.list_proposals().iter().map(|proposal| (proposal, false));
         let items = held.get_certificate().map(|certificate| (certificate, true)).into_iter().chain(proposals);
         let select_list = || {
@@ -120,7 +136,28 @@ impl QueuedValley {
         Self {
             checkpoints: items.filter_map(|item| QueuedCheckpoint::new(item, position, directory, salt)).collect(),
             transfers: select_list(),
+            valley,
+            lead_entry_count: held.get_rank().entry_count.saturating_sub(position.rank.unwrap_or_default().entry_count),
         }
+    }
+
+    /// Returns `entry_bytes` divided by the size of the unsent certificate, or 0 without one.
+    fn compute_size_ratio(&self, entry_bytes: u64) -> u64 {
+        self.checkpoints.first().filter(|unsent| unsent.is_whole).map_or(
+            0,
+            |QueuedCheckpoint { certificate, .. }| {
+                let head_bytes = certificate.get_checkpoint().heads.len() * SIZES.certified_head_bytes;
+                entry_bytes / (size_of_val(certificate.list_signatures()) + head_bytes).max(1) as u64
+            },
+        )
+    }
+
+    fn compute_lead_ratio(&self) -> u64 {
+        self.compute_size_ratio(self.lead_entry_count.saturating_mul(SIZES.operations_bytes as u64))
+    }
+
+    fn send_certificate(&mut self, sender: &mut Sender, holds_entries: impl Fn(ChargerId, u32) -> bool) {
+        self.checkpoints.retain(|unsent| !(unsent.is_whole && unsent.send_update(sender, true, &holds_entries)));
     }
 
     /// The list follows its certificate.
@@ -141,9 +178,34 @@ impl CheckpointQueue {
         salt.derive_salt("checkpoints").rotate_items(&mut positions);
         positions.sort_by_key(|(_, position)| position.is_none_or(|position| !position.collects_proposals));
         let queue_valley = |(valley, position): (_, Option<_>)| {
-            Some(QueuedValley::new(cache.get_valley(valley), position?, directory, salt))
+            Some(QueuedValley::new(valley, cache.get_valley(valley), position?, directory, salt))
         };
         Self(positions.into_iter().filter_map(queue_valley).collect())
+    }
+
+    /// Returns whether the unsent certificate of `valley` is overdue for a peer that lacks `entry_bytes` under it.
+    pub fn is_overdue(&self, valley: ValleyIndex, entry_bytes: usize) -> bool {
+        let queued = self.0.iter().find(|queued| queued.valley == valley);
+        queued.is_some_and(|queued| queued.compute_size_ratio(entry_bytes as u64) >= OVERDUE_SIZE_RATIO)
+    }
+
+    /// Sends the certificates of `valleys` ahead of entries, those that add most per byte first, and then their transfer lists.
+    pub fn send_certificates(
+        &mut self,
+        sender: &mut Sender,
+        valleys: &BTreeSet<ValleyIndex>,
+        holds_entries: impl Fn(ChargerId, u32) -> bool,
+    ) {
+        let mut selected = Vec::from_iter(self.0.iter_mut().filter(|queued| valleys.contains(&queued.valley)));
+        selected.sort_by_key(|queued| Reverse(queued.compute_lead_ratio()));
+        sender.limit_bytes(sender.allot_bytes(LIMITS.overdue_certificates), |sender| {
+            let overdue = selected.iter_mut().filter(|queued| queued.compute_lead_ratio() >= OVERDUE_SIZE_RATIO);
+            overdue.for_each(|queued| queued.send_certificate(sender, &holds_entries));
+        });
+        sender.limit_bytes(LIMITS.certificates.scale_bytes(sender.get_window_bytes()), |sender| {
+            selected.iter_mut().for_each(|queued| queued.send_certificate(sender, &holds_entries));
+            selected.iter_mut().for_each(|queued| queued.send_transfers(sender));
+        });
     }
 
     /// Sends what fits into `budget_bytes`. `holds_entries(log, length)` tells whether the peer can compute that hash

@@ -32,6 +32,7 @@ mod known_issues_agreement;
 mod known_issues_double_votes;
 mod known_issues_storage;
 mod known_issues_tampering;
+mod lagging_chargers;
 mod ledger_keys;
 mod limits;
 mod liveness;

@@ -145,12 +145,17 @@ fn entries_precede_records_and_those_fill_the_window() {
     assert_eq!(count_quiet_records(&cooperative), 800);
 }
 
+/// A charger that names no valleys cannot follow fewer instead.
 #[test]
 fn records_precede_entries_once_too_many_wait() {
     let mut cooperative = create_backlog(800);
-    visit_quiet_charger(&mut cooperative, 5_500);
-    assert!(list_final_sellers(&cooperative).len() < SELLERS.len());
-    assert!(count_quiet_records(&cooperative) > 30, "{}", count_quiet_records(&cooperative));
+    let summary = read_quiet_summary(&mut cooperative);
+    let upload = script_upload(&mut cooperative, QUIET, &summary, 5_500);
+    let early_messages = upload.iter().take_while(|message| !matches!(message, Message::Segments(_)));
+    let runs = early_messages.flat_map(|message| if let Message::Records(runs) = message { &runs[..] } else { &[] });
+    let record_count: usize = runs.map(|run| run.bodies.len()).sum();
+    assert!(record_count > 30, "record_count={record_count}");
+    assert!(upload.iter().any(|message| matches!(message, Message::Segments(_))));
 }
 
 /// Release 0.2.0 finalizes nothing without its records, and never sets `defers_records`.

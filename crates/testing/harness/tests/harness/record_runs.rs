@@ -132,7 +132,7 @@ fn phone_evicts_records_beyond_its_limit_between_contacts() {
     let mut cooperative = Cooperative::default();
     let (network, mut previous) = (cooperative.founding.get_network(), None);
     for number in 0..200 {
-        let content = RecordContent { number, previous_hash: [0; _], is_sealed: true, body: vec![0x7f; 30_000] };
+        let content = RecordContent { number, previous_hash: [0; _], is_sealed: true, body: vec![0x7f; 42_000] };
         let record = Record::sign(content.link_to(previous.as_ref(), network), network, &derive_key("office", 0));
         previous = Some(record.value.clone());
         cooperative.machines[0].charger.get_node_mut().receive_record(record.into(), cooperative.time).unwrap();

@@ -1,0 +1,96 @@
+# Certificates for chargers that lag
+
+**Decision.** Statements still finalize whatever fits into an upload. Certificates go first only where the certified entries that a charger lacks exceed the upload, or are
+eight times a valley's certificate. A charger that lacks six windows of entries follows fewer valleys. Blocks keep their heads, and there are no batches.
+
+**Problem.** The slowest 1% of `low-traffic` take 1.26 to 1.46 times the limit, a charger with 0.6 visits a day falls behind for good, and `full` at 250 kB takes 76 / 139 h.
+
+## Proxies
+
+Seed 1, one run each. Hours are p50 / p99, unless a column says otherwise.
+
+| Name | Command | CPU minutes |
+| --- | --- | --- |
+| Quiet | `low-traffic --chargers 150 --low-traffic-share 0.07 --days 10 --drain-days 4 --window-bytes 180000`, with `--allowance-days 3` | 8 to 14 |
+| Short | `medium --chargers 200 --days 4 --drain-days 7 --window-bytes 52000`. It takes 80 / 151 h before certificates | 5 to 10 |
+| Closure | `closure --chargers 100 --days 14 --closure-days 9 --drain-days 7 --window-bytes 111000` | 5 to 8 |
+
+In Quiet, each of the 11 quiet chargers has *copies* that the same phones visit at the same times, so one run compares several rules or windows. Its figure is the
+62nd percentile of their pairs, which corresponds to the p99 of `low-traffic`.
+
+## Where the bytes go
+
+Mean kB per contact, up / down, drains included, before certificates:
+
+| | Summaries | Records | Statements | Segments | New to the charger, of the segments and records uploaded |
+| --- | --- | --- | --- | --- | --- |
+| `low-traffic` 1, with 7 days of drain | 3.3 / 2.2 | 1.3 / 31.6 | 3.5 / 35.5 | 5.7 / 96.6 | 5.2; 0.8 |
+| Short | 2.4 / 1.5 | 0.1 / 1.8 | 1.6 / 10.0 | 1.6 / 22.6 | 1.6; 0.1 |
+
+So uploads have few duplicates, and 93 to 95% of the downloaded segments are at the next charger already. Checkpoints add 0.8 / 7.1 kB to Quiet.
+
+## The roofline of a quiet charger
+
+The 324 kB that a window leaves hold at most 47,000 entries of 6.8 B, and a full upload has [about 31,000](quiet-chargers.md#a-second-look). Copies with larger windows show what any
+saving of bytes can gain:
+
+| Window of the copy | Stands for | Hours |
+| --- | --- | --- |
+| The same | | 88.7 |
+| 8% more | Digests that the charger recomputes | 87.6 |
+| 22% more | No heads but the last of each log, or batches | 85.0 |
+| Three times | | 78.9 |
+
+`low-traffic` 11 and 13 need 14 and 23 h less for 1.2 times the limit. **No coding reaches that.** Blocks without heads would gain under 4 h, and only if they covered uncertified
+entries too, which [weakens proofs](quiet-chargers.md#a-second-look). Batches hold only certified entries, which are older than the pairs that decide the p99. Neither was built.
+
+## Certificates first?
+
+**Wrong guess: a certificate beats statements whenever an upload is short.** After a visit, a quiet charger's certified heads are 79 h old at the median, so a certificate
+finalizes hardly anything in time, and takes the bytes of entries that statements would have finalized.
+
+| Quiet | Hours |
+| --- | --- |
+| Certificates with a 64th of the window and spare bytes | 90.1 |
+| First those of the valleys that do not fit | 91.7 |
+| All first | 92.5 |
+| Only with spare bytes | 90.4 |
+
+The chosen rule is for the chargers beyond this percentile: their heads stay current, and they finalize log by log, without statements. Its threshold was not tuned.
+
+**What failed.** The first version used only certificates whose signers the phone could count. A phone does not know the founding validators, so that rule never applied in the
+simulator, and a comparison of thresholds was void. The tests had given their phones the founding records. `weekly` exposed it, with heads that were 158 h old at the median.
+
+## Short windows
+
+Certificates arrive after the statements there too, so they only cost bytes. **The aim of 65 / 110 h at 250 kB is missed.**
+
+| Short | Hours | Checkpoints, kB up / down |
+| --- | --- | --- |
+| Before certificates | 80.3 / 151 | |
+| A 64th first, and half of what the latest updates leave | 86.0 / 157 | 0.6 / 3.7 |
+| A 64th first, and the rest last | 84.6 / 157 | 0.6 / 2.9 |
+| The same, with superseded statements last in downloads too | 84.6 / 157 | 0.6 / 2.9 |
+| Half of what is left, at every fourth contact while a day's entries exceed the window (chosen) | 82.0 / 152 | 0.6 / 3.7 |
+
+The second variant was dropped because phones that fetch history leave no bytes for last, so the final certificates of a drain could starve. That was not measured.
+
+## Why downloads had grown
+
+Since release 0.3.0, downloads on `closure` 43 had grown from 121 to 194 kB. Each row includes those above it.
+
+| Closure | Hours | Down, kB |
+| --- | --- | --- |
+| Release 0.3.0, whose simulator did not scale the phones' caches | 52.6 / 289 | 56.2 |
+| Before | 54.8 / 297 | 68.4 |
+| Records count at their stored size, in 7 MB instead of 5 | 54.4 / 300 | 66.8 |
+| A busy charger's shortfall lasts a day, not 40 | 54.9 / 297 | 66.1 |
+| Nothing is fetched for a closed log, or for an old visit to a busy charger | 54.6 / 299 | 64.8 |
+| Eviction keeps the authorizations that the charger relays | 53.0 / 294 | 61.6 |
+| The last but one, with caches that never evict | 53.1 / 302 | 58.2 |
+
+So a full cache fetched again what it had just dropped. The slower finality came from pending entries, which chargers repeated with their authorizations at every contact.
+**Wrong guesses:** the daily statements of idle validators, which take 16.2 kB in both releases; and shortfalls, which were the first suspect and explain 0.7 kB.
+
+A phone's 5 MB held 39,000 records, of which a shortfall could use a third: 0.45 MB on the wire. That is why first-time visitors filled only a quarter of a window with old
+records. It is now about 1.7 MB. The same limit meant that no phone ever had the one and a half windows of records from which those preceded entries.
