@@ -188,11 +188,11 @@ impl<'a> Run<'a> {
         self.record.tampered_finality.iter().filter(|row| !self.is_tampered[row.observer])
     }
 
-    /// Returns the rows of honest observers whose entries must be in the ledger: the sampled ones, the certified heads,
-    /// and those of tampered logs up to the middle of the drain.
+    /// Returns the rows of honest observers whose entries must be in the ledger: the sampled ones, and those of tampered
+    /// logs up to the middle of the drain.
     pub fn iterate_due_finality(&self) -> impl Iterator<Item = &'a Finality> {
         let tampered_rows = self.iterate_tampered_finality().filter(|row| row.time <= self.drain_midpoint_time);
-        self.iterate_honest_finality().chain(self.iterate_certified_heads()).chain(tampered_rows)
+        self.iterate_honest_finality().chain(tampered_rows)
     }
 
     /// Returns the log ends at surviving honest observers.

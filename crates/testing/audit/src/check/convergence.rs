@@ -45,7 +45,7 @@ fn mark_short_windows(run: &Run) -> Vec<bool> {
 
 /// The first charger must have what was final at any honest charger, and the same debits as the office.
 fn check_ledger(run: &Run, findings: &mut Findings) {
-    for row in run.iterate_due_finality() {
+    for row in run.iterate_due_finality().chain(run.iterate_certified_heads()) {
         findings.require(run.find_final_hash(row.charger, row.sequence).is_some(), || {
             let (entry, observer) = (run.describe_entry(row.charger, row.sequence), run.get_charger_id(row.observer));
             format!("{entry} was final at observer_id={observer} at time={}, but ledger.csv lacks it", row.time)

@@ -60,6 +60,13 @@ fn charger_that_lacks_entries_needs_every_certified_head() {
 }
 
 #[test]
+fn certified_head_that_the_first_charger_lacks_is_no_reversal() {
+    let (scenario, mut record) = build_run();
+    record.certified = vec![Finality { observer: OBSERVER, sequence: 3, ..record.finality[0] }];
+    assert_eq!(check_record(&scenario, &record).list_failed_checks(), ["equal_ledgers"]);
+}
+
+#[test]
 fn certification_counts_a_later_head_and_leaves_finality_infinite() {
     let (scenario, mut record) = build_run();
     replace_entries_by_heads(&mut record, TOTAL_WINDOW_BYTES);
