@@ -36,9 +36,16 @@ A payment on an evicted account starts a delta, and reads no page. So evicted to
 | 1,485 of 1,800 logs followed | 107 | 104 | 103 | 125 |
 | Opening balances in the genesis file | 101; 92 | 92; 93 | 95; 91 | 115; 113 |
 | The same with `MIMALLOC_PURGE_DELAY=0`; not adopted | 72 | 89 | 81 | 102 |
+| Archiving after 1.5 MB of journal; release build, 25 rounds | 94 | 82 | 75 | **98** |
+| The same as a busy validator | 98 | 86 | 78 | not measured |
 
 - **The guess that accounts dominate was wrong.** Following saved 7 MB of heap. The snapshot fell to 8 MB, and the journal's limit with it.
 - **After the second step the live heap was 50 MB:** unarchived entries and their hashes 21, totals 9, statements 4.5, accounts 3.3, records 2.7. The rest of the 113 MB is code and the allocator. Each new piece of a block reallocates its hashes in another size class, which probably explains most of that.
 - **The purge delay** can be set only by `unsafe` code or the environment. Its one run had a receipt p99 of 471 ms against 392 ms beside it.
 - **Dropping only the channel roots** of unapplied logs would have saved half as much as leaving all openings in the file, and an accusation's replay needs them: a wrong root convicts an honest charger. Each read is therefore checked against a digest, and a failed one leaves the entry pending.
 - **Not tried:** a hash for every fourth entry only, blocks that grow in place, and a charger binary without the office.
+- **The target of 80 MB is missed.** The last step changed the build too, so its own gain is unknown. It raised the bytes written per byte learned, without statements, from 2.39 to 2.48.
+
+## Advances
+
+`roaming-fraud --seed 7 --chargers 200 --window-bytes 222000 --days 8` with `--allowance-days 3`, once with a budget of 0 applied logs and once without a limit: both served 100.0%, lent the cheaters 3,135 kWh, of which 1,707 beyond their credit, and took 44.6 / 70.1 h to finality. Both passed `check`. But 149 of those chargers are validators and apply what they vote on, so the run understates the effect at full size, which was not measured.
