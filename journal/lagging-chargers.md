@@ -55,11 +55,14 @@ finalizes hardly anything in time, and takes the bytes of entries that statement
 | First those of the valleys that do not fit | 91.7 |
 | All first | 92.5 |
 | Only with spare bytes | 90.4 |
+| The chosen rule | 92.1 |
 
-The chosen rule is for the chargers beyond this percentile: their heads stay current, and they finalize log by log, without statements. Its threshold was not tuned.
+So the chosen rule costs 2 h at this percentile, and its thresholds were not tuned. It is for the chargers beyond it. On `weekly --seed 11 --chargers 80 --window-bytes 240000 --days 28
+--drain-days 1 --low-traffic-share 0.1`, their certified heads are 96 / 193 h old after a visit, and 158 / 629 h with spare bytes alone. **The aim of 168 h is missed.** That p99 is the
+worst of about 30 visits, and its cause was not traced. That run and Quiet have short drains, and fail `check`.
 
 **What failed.** The first version used only certificates whose signers the phone could count. A phone does not know the founding validators, so that rule never applied in the
-simulator, and a comparison of thresholds was void. The tests had given their phones the founding records. `weekly` exposed it, with heads that were 158 h old at the median.
+simulator, and a comparison of thresholds was void. The tests had given their phones the founding records. `weekly` exposed it.
 
 ## Short windows
 
@@ -93,4 +96,4 @@ So a full cache fetched again what it had just dropped. The slower finality came
 **Wrong guesses:** the daily statements of idle validators, which take 16.2 kB in both releases; and shortfalls, which were the first suspect and explain 0.7 kB.
 
 A phone's 5 MB held 39,000 records, of which a shortfall could use a third: 0.45 MB on the wire. That is why first-time visitors filled only a quarter of a window with old
-records. It is now about 1.7 MB. The same limit meant that no phone ever had the one and a half windows of records from which those preceded entries.
+records. By calculation it is now about 1.7 MB. The same limit meant that no phone ever had the one and a half windows of records from which those preceded entries.
