@@ -103,7 +103,8 @@ fn office_restored_from_its_oldest_permitted_backup_gets_every_pruned_sale_back(
         let status = it.get_status("a");
         status["held_entry_count"] == status["final_entry_count"]
     });
-    cooperative.carry_updates();
+    let sale_count = cooperative.export_ledger("a").lines().filter(|row| row.contains(",payment,")).count();
+    carry_until(&mut cooperative, "every sale is booked", |it| list_booked_sessions(it).len() == sale_count);
     let expected = list_booked_sessions(&cooperative);
     cooperative.kill_charger("office");
     fs::write(cooperative.get_path("passphrase"), cooperative.run_command("office passphrase")).unwrap();
