@@ -15,6 +15,8 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [Bounding a flood without a clock](write-budget.md)
 - [One party's fault must stay its own](isolation.md)
 - [Certificates: the rules, and their model](certificates.md)
+- [Transfers from a certified valley](certified-transfers.md)
+- [Successor logs](successor-logs.md)
 
 ## Validators
 
@@ -26,6 +28,9 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [A first plan for a cooperative that is not installed yet](first-plans.md)
 - [Plans without a treasurer](automatic-plans.md)
 - [Alarms come from the age of entries at the office](alarms.md)
+- [Sets that stay on one side of a road](closed-roads.md)
+- [The planner counts on online phones](planner-with-online-contacts.md)
+- [One status per validator, and timeouts that follow the traffic](validator-status.md)
 
 ## Gossip and bytes
 
@@ -34,6 +39,7 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [Sending each valley's statements with its entries](valley-bundles.md)
 - [The order of a download](download-order.md)
 - [What a quiet charger gets first](quiet-chargers.md)
+- [Certificates for chargers that lag](lagging-chargers.md)
 - [Catching up on a year in bounded memory](catch-up.md)
 - [The office relays for online phones](online-phones.md)
 - [Bytes per session](log-encoding.md)
@@ -55,6 +61,8 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [Letting the office settle advances](settling-advances.md)
 - [One definition of a balance, a debt and a cost](one-balance.md)
 - [Credit moves only when and where the driver expects it](credit-moves-as-expected.md)
+- [Credit for a driver who goes online](online-credit.md)
+- [Unavailable chargers](outages.md)
 
 ## The charger
 
@@ -72,6 +80,8 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [Holding a station to a prepaid amount](station-control.md)
 - [Billing from a meter that cannot be trusted](metering.md)
 - [A log's entries, accounts and votes](log-parts.md)
+- [Valleys that a charger does not apply](valley-states.md)
+- [Valley snapshots and pruning](snapshots-and-pruning.md)
 - [A long pending log caused a snapshot at every commit](pending-entries-and-snapshots.md)
 - [Encrypting the snapshot](snapshot-encryption.md)
 - [Doubt about a station ends the session, at the cooperative's cost](station-doubt.md)
