@@ -3,7 +3,7 @@
 use cowbridge_audit::Metrics;
 use cowbridge_charger::{BlockingContact, Charger};
 use cowbridge_fba::QuorumPolicy;
-use cowbridge_node::{Disks, Node, NodeError};
+use cowbridge_node::{Disks, Node, NodeError, ValleyState};
 use cowbridge_protocol::ChargerId;
 use cowbridge_scenario::{FaultKind, Scenario};
 use cowbridge_storage::Disk;
@@ -91,6 +91,18 @@ pub struct HonestFirmware {
     pub(crate) meter: Meter,
 }
 
+/// The run record has the first charger's ledger. So that one applies every valley, and skips no entry with a snapshot.
+fn keep_whole_ledger(charger: &mut Charger) {
+    (charger.tuning.max_applied_log_count, charger.tuning.min_skipped_entry_count) = (usize::MAX, u64::MAX);
+    let node = charger.get_node_mut();
+    node.set_max_applied_log_count(usize::MAX);
+    node.set_min_skipped_entry_count(u64::MAX);
+    for (_, valley) in node.get_replica().get_directory().get_valleys().clone().list_valleys() {
+        node.force_valley_state(&valley.name, Some(ValleyState::Applied));
+    }
+    while node.run_conversion_step() {}
+}
+
 impl HonestFirmware {
     pub fn open(
         world: &World,
@@ -100,6 +112,9 @@ impl HonestFirmware {
     ) -> Result<Self, NodeError> {
         let mut charger = Charger::open(world.network.clone(), policy.clone(), disks)?;
         charger.tuning = world.tuning;
+        if charger.get_node().get_replica().get_voter() == Some(ChargerId(0)) {
+            keep_whole_ledger(&mut charger);
+        }
         Self::new(charger, meter_disk)
     }
 

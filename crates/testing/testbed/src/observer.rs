@@ -395,7 +395,8 @@ pub fn read_ledger(
 ) -> anyhow::Result<Vec<audit::LedgerRow>> {
     let mut rows = Vec::new();
     for charger in replica.list_log_ids() {
-        let is_complete = replica.replay_final_entries(&mut LogState::new(charger), |entry| {
+        let mut state = LogState::new(charger);
+        replica.replay_final_entries(&mut state, |entry| {
             rows.extend(list_ledger_rows(&entry, |number| driver_indexes.get(&number).copied()));
             let authorization_bytes =
                 entry.postings.iter().map(|posting| posting.kind.count_authorization_bytes()).sum();
@@ -404,8 +405,11 @@ pub fn read_ledger(
                 cowbridge_protocol::estimate_authorizations_item(authorization_bytes) as u64,
             );
         });
-        anyhow::ensure!(is_complete, "the final entries of charger={charger} cannot be read back");
-        let final_length = replica.get_processed_length(charger);
+        let (length, final_length) = (state.get_length(), replica.get_processed_length(charger));
+        anyhow::ensure!(
+            length == final_length,
+            "only {length} of the {final_length} final entries of charger={charger} can be read back"
+        );
         for segment in replica.read_segments(charger, 0, final_length) {
             let operations =
                 segment.get_operations(segment.get_block_index() * BLOCK_LENGTH, segment.get_end().min(final_length));

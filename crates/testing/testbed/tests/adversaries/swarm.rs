@@ -5,8 +5,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use cowbridge_audit::{Outcome, RunRecord};
+use cowbridge_node::{Node, ValleyState};
 use cowbridge_protocol::ChargerId;
 use cowbridge_scenario::{Contact, DAY_S, Fault, FaultKind, GeneratorOptions, Scenario, generate_scenario};
 use cowbridge_slices::{TrafficHistory, plan_backbone, plan_diverse, read_slices};
@@ -155,6 +158,21 @@ pub fn limit_applied_logs(mut replay: Replay) -> Replay {
 #[test]
 fn promises_hold_while_chargers_follow_valleys() {
     check_seeds(&Vec::from_iter(read_seeds(100..160)), |seed| limit_applied_logs(draw_replay(seed)));
+}
+
+#[test]
+fn first_charger_applies_every_valley_for_the_run_record() {
+    let has_follower = Arc::new(AtomicBool::new(false));
+    for seed in [103, 105, 109] {
+        let has_follower = has_follower.clone();
+        let inspect = move |charger: ChargerId, time, node: &Node| {
+            let applies_all = node.list_valley_statuses().iter().all(|valley| valley.state == ValleyState::Applied);
+            assert!(applies_all || charger != ChargerId(0), "seed={seed}, time={time}");
+            has_follower.fetch_or(!applies_all, Ordering::Relaxed);
+        };
+        limit_applied_logs(draw_replay(seed)).run_inspected(inspect).unwrap();
+    }
+    assert!(has_follower.load(Ordering::Relaxed));
 }
 
 /// Each charger exceeds its disk budget, and so keeps moving its archive to new files.
