@@ -217,6 +217,15 @@ impl Cooperative {
         }
     }
 
+    /// The history is so short that the phone would otherwise carry all of it.
+    pub fn delete_cached_entries(&self) {
+        for path in fs::read_dir(self.get_path("phone")).unwrap().map(|entry| entry.unwrap().path()) {
+            if path.file_name().unwrap().to_string_lossy().starts_with("relay-segments") {
+                fs::remove_file(path).unwrap();
+            }
+        }
+    }
+
     pub fn get_status(&self, name: &str) -> Value {
         self.run_json(&format!("charger status -c {name}/charger.toml"))
     }

@@ -22,6 +22,7 @@ fn charger_that_follows_a_valley_shows_that_and_exports_the_same_ledger() {
             "is_being_applied": false,
             "missing_entry_count": 0,
             "missing_entry_cause": null,
+            "pruned_entry_count": 0,
         })
     };
     let expected_valleys = json!([describe_valley("s", "applied"), describe_valley("n", "followed")]);

@@ -1,5 +1,6 @@
 //! The state of each valley, for a technician.
 
+use cowbridge_protocol::ChargerId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Node, ValleyState};
@@ -57,12 +58,14 @@ impl Node {
         order.iter().copied().chain(later_valleys).map(describe_valley).collect()
     }
 
-    /// Lists the valleys of which the node lacks entries that it does not ask for.
+    /// Lists the valleys whose entries the node does not ask for, or of which it lacks certified ones. A restart forgets
+    /// that a valley was only certified, but not its certified lengths.
     pub fn list_omitted_valleys(&self) -> Vec<String> {
-        let statuses = self.list_valley_statuses().into_iter();
-        statuses
-            .filter(|it| it.missing_entry_cause == Some(MissingEntryCause::NotRequested))
-            .map(|it| it.valley)
-            .collect()
+        let replica = &self.replica;
+        let lacks_entries = |&log: &ChargerId| replica.get_final_length(log) < replica.get_certified_length(log);
+        let omitted = replica.get_directory().get_valleys().list_valleys().filter(|&(index, valley)| {
+            replica.get_valley_target(index) == ValleyState::Certified || valley.logs.iter().any(lacks_entries)
+        });
+        omitted.map(|(_, valley)| valley.name.clone()).collect()
     }
 }
