@@ -30,6 +30,7 @@ mod interrupted_sales;
 mod isolation;
 mod known_issues_agreement;
 mod known_issues_double_votes;
+mod known_issues_snapshots;
 mod known_issues_storage;
 mod known_issues_tampering;
 mod lagging_chargers;

@@ -19,7 +19,7 @@ use crate::valley_snapshots::{
 };
 
 /// Every archive file is full, and the data directory exceeds it whatever the charger prunes.
-const SMALL_BUDGET_BYTES: u64 = 16_000;
+pub const SMALL_BUDGET_BYTES: u64 = 16_000;
 const BACKED_UP_LENGTH: u32 = 60 * BLOCK_LENGTH;
 /// Of the grants that are deposited and superseded.
 const DEAD_RECORD: RecordNumber = 10;
@@ -36,8 +36,16 @@ fn publish_watermark(cooperative: &mut Cooperative) {
     cooperative.gossip_among(&RUNNING);
 }
 
+/// Signs a watermark for all that the office holds.
+pub fn publish_whole_watermark(cooperative: &mut Cooperative) {
+    let watermark = cooperative.office.describe_backup(cooperative.office.get_node().get_replica(), cooperative.time);
+    assert!(Watermarks::new(&mut cooperative.office).publish_watermark(watermark, cooperative.time).unwrap());
+    cooperative.send_courier_to_office();
+    cooperative.gossip_among(&RUNNING);
+}
+
 /// Makes every running charger write a snapshot of its own, and so archive its blocks and records.
-fn fill_archives(cooperative: &mut Cooperative) {
+pub fn fill_archives(cooperative: &mut Cooperative) {
     // The filler records link to no predecessor, so they begin a chain.
     while !cooperative.office.get_next_record_number().is_multiple_of(RECORD_CHAIN_LENGTH) {
         grant_credit(cooperative, DriverId(0), REMOTE, 100);
@@ -73,7 +81,7 @@ static PRUNABLE: LazyLock<SavedCooperative> =
     LazyLock::new(|| SavedCooperative::save(&prepare_cooperative(true, true)));
 
 /// Runs the background work of a contact, in short steps. Returns whether all writes succeeded.
-fn apply_budget(machine: &mut Machine, budget_bytes: u64, time: i64) -> bool {
+pub fn apply_budget(machine: &mut Machine, budget_bytes: u64, time: i64) -> bool {
     machine.charger.tuning.disk_budget_bytes = budget_bytes;
     let node = machine.charger.get_node_mut();
     node.set_disk_budget_bytes(budget_bytes);
@@ -251,10 +259,7 @@ fn validator_fetches_a_pruned_grant_that_an_entry_cites_after_all() {
     cooperative.send_courier_to_office();
     cooperative.gossip_among(&RUNNING);
     certify_snapshot(&mut cooperative, SELLER);
-    let watermark = cooperative.office.describe_backup(cooperative.office.get_node().get_replica(), cooperative.time);
-    Watermarks::new(&mut cooperative.office).publish_watermark(watermark, cooperative.time).unwrap();
-    cooperative.send_courier_to_office();
-    cooperative.gossip_among(&RUNNING);
+    publish_whole_watermark(&mut cooperative);
     fill_archives(&mut cooperative);
     assert!(apply_budget(&mut cooperative.machines[1], SMALL_BUDGET_BYTES, cooperative.time));
     let replica = get_replica(&cooperative, ChargerId(1));

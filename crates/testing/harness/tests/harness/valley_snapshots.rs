@@ -25,7 +25,7 @@ pub const RUNNING: [ChargerId; 4] = [ChargerId(0), ChargerId(1), ChargerId(2), R
 /// In the first entry of the long log, from driver 2 to the remote charger. No entry has taken it in.
 pub const TRANSFER_WH: u32 = 7_000;
 /// The last grant of driver 2 at the seller, which no entry has deposited.
-const UNDEPOSITED_WH: u32 = 9_000;
+pub const UNDEPOSITED_WH: u32 = 9_000;
 const LONG_LENGTH: u32 = 70 * BLOCK_LENGTH + 5;
 pub const ROUND_S: i64 = ROUND_MINUTES as i64 * 60;
 
@@ -164,7 +164,7 @@ fn certify_snapshot_among(cooperative: &mut Cooperative, log: ChargerId, charger
     panic!("no snapshot of log={log} is certified after {previous:?}");
 }
 
-static CERTIFIED: LazyLock<SavedCooperative> = LazyLock::new(|| {
+pub static CERTIFIED: LazyLock<SavedCooperative> = LazyLock::new(|| {
     let mut cooperative = create_history();
     certify_snapshot(&mut cooperative, SELLER);
     SavedCooperative::save(&cooperative)
@@ -190,9 +190,13 @@ fn restore_certificates(cooperative: &mut Cooperative, certificates: Vec<WireCer
 /// Sends `charger` a courier that has no entry and no record. The history is so short that a phone would bring all of it
 /// along with the certificates.
 pub fn deliver_certificates(cooperative: &mut Cooperative, charger: ChargerId) {
+    deliver_certificates_from(cooperative, &RUNNING, charger);
+}
+
+fn deliver_certificates_from(cooperative: &mut Cooperative, sources: &[ChargerId], charger: ChargerId) {
     let mut disk = MemoryDisk::new();
     cooperative.courier = FOUNDING.create_phone(DriverId(DRIVER_COUNT), &disk);
-    cooperative.gossip_among(&Vec::from_iter(RUNNING.into_iter().filter(|&id| id != charger)));
+    cooperative.gossip_among(&Vec::from_iter(sources.iter().copied().filter(|&id| id != charger)));
     cooperative.courier.save_relay(cooperative.time).unwrap();
     for file in disk.list_files().iter().filter(|file| file.contains("-segments") || *file == "relay-records") {
         disk.truncate(file, 0).unwrap();
@@ -360,6 +364,44 @@ fn charger_whose_guarded_accept_precedes_the_snapshot_takes_its_entries_from_an_
     let first_length = get_replica(&cooperative, REMOTE).get_start_length(SELLER);
     assert!(first_length <= accepted_length && accepted_length < start, "{first_length}, {accepted_length}, {start}");
     assert!(get_replica(&cooperative, REMOTE).get_start_length(LONG_LOG) > 0);
+}
+
+/// Returns a cooperative in which the remote charger has lost its data directory. Its guard names an accept of its own log
+/// before the snapshot, from which the `emptied` validators have started.
+pub fn empty_remote_charger_after(emptied: &[ChargerId]) -> Cooperative {
+    let mut cooperative = create_history();
+    // Its secure directory has the own entries from the last accept on, but no anchor is in that block.
+    sell_sessions(&mut cooperative, REMOTE, BLOCK_LENGTH);
+    cooperative.gossip_among(&RUNNING);
+    sell_sessions(&mut cooperative, REMOTE, 3 * BLOCK_LENGTH);
+    cooperative.send_courier(REMOTE);
+    cooperative.gossip_among(&VALIDATORS);
+    cooperative.send_courier_to_office();
+    certify_snapshot_among(&mut cooperative, REMOTE, &VALIDATORS);
+    let accepted_length = get_replica(&cooperative, REMOTE).get_final_length(REMOTE);
+    for &id in emptied {
+        let certificates = list_certificates(&cooperative);
+        empty_data_directory(&mut cooperative.machines[id]);
+        let node = cooperative.machines[id].charger.get_node_mut();
+        certificates.into_iter().for_each(|wire| node.receive_certificate(wire, cooperative.time).unwrap());
+        deliver_certificates_from(&mut cooperative, &VALIDATORS, id);
+        cooperative.gossip_among(&VALIDATORS);
+        assert!(get_replica(&cooperative, id).get_start_length(REMOTE) > accepted_length, "validator={id}");
+    }
+    empty_data_directory(&mut cooperative.machines[REMOTE]);
+    deliver_certificates(&mut cooperative, REMOTE);
+    (0..4).for_each(|_| cooperative.gossip_among(&RUNNING));
+    cooperative
+}
+
+#[test]
+fn emptied_charger_gets_the_own_entries_that_no_other_charger_holds_from_the_office() {
+    let mut cooperative = empty_remote_charger_after(&VALIDATORS);
+    for _ in 0..4 {
+        cooperative.send_courier_to_office();
+        cooperative.gossip_among(&[REMOTE, SELLER]);
+    }
+    spend_all_credit(&mut cooperative, REMOTE, OPENING_WH + TRANSFER_WH);
 }
 
 #[test]
