@@ -15,11 +15,12 @@ After five years a charger of the full region held 7.6 GB, and a new one needed 
 | The live records are part of the snapshot | The certificate vouches for the selection, so a node can stop asking for the others | A list from the office: it does not know what a valley has deposited by then |
 | Pieces travel only on request, and a waiting charger refuses the entries that they replace | Otherwise old entries take the windows. It takes them again after 16 contacts without a piece | Spreading snapshots like releases: every charger would pay for 40 of them every five weeks |
 | The archive is a set of files, and a pass copies what must stay out of the oldest | Deleting a file frees space on every file system, and a crash only wastes the copies | Punching holes: frames of all logs are interleaved, and are smaller than a page |
-| The watermark is the second-newest verified backup | One backup may be lost or unreadable | |
+| The watermark is a verified backup that a week of later ones include | One backup may be lost or unreadable | The second-newest backup: two trial backups in one minute outdated all that the treasurer had kept |
+| A restore prefers a ledger that includes the watermark to a longer one | An office that has run from too old a backup soon has more entries than the permitted one | The longest ledger: the restore that `backup_too_old` asks for then changed nothing |
 
 ## Why pruning loses no sale
 
-An entry is pruned only if it is final, lies below the watermark and a certified snapshot, and is in no valley that the charger belongs to or votes on. The office signs a watermark only for a backup that it has read back, once a later one includes it. So a restore from either needs only entries above the watermark, which nobody prunes. `crates/cli/tests/processes/pruning.rs` restores the office with no other source than the charger that has pruned.
+An entry is pruned only if it is final, lies below the watermark and a certified snapshot, and is in no valley that the charger belongs to or votes on. The office signs a watermark only for a backup that it has read back, once a later one includes it, as do all between them. So a restore from any of them needs only entries above the watermark, which nobody prunes. `crates/cli/tests/processes/pruning.rs` restores the office with no other source than the charger that has pruned.
 
 Nothing in the data directory refers to a file when it is deleted: the pass rewrites the indexes, the node writes its own snapshot, and only then truncates the file. The harness fails each write of a pass in turn.
 
@@ -27,8 +28,8 @@ Nothing in the data directory refers to a file when it is deleted: the pass rewr
 
 - A charger that starts from a snapshot never fetches the earlier entries, even of its own valley. Over the years the office's backups become the only sure copies of old history.
 - A validator checks that a grant is live by the deposits alone. If a tampered charger cites an older one, validators that have pruned it fetch it again from the office, and that log waits meanwhile.
-- A charger that has pruned the grant of a followed account's last deposit leaves that row out of its reports.
-- A charger that loses its data directory, and whose guard names an accept that all its sources have pruned, keeps recovering that log. It still sells, and the valley's own chargers have the entries.
+- A charger that has pruned the grant of a followed account's last deposit reports no escrow there. A wallet knows the grant and computes the true balance, but an advance does not count that credit. Resolving the totals in a pass would read one record per followed account, and a charger that starts from a snapshot would still lack later deposits' grants.
+- A charger that loses its data directory needs each log from an anchor before its guarded accept. If no charger holds that part, it waits for a phone from the office, and for its own log it sells nothing until then. Starting after the accept would leave it without the hash by which it votes.
 - A later snapshot does not raise a checkpoint's rank, so it is certified only along with new entries.
 - A validator that has started from a snapshot signs no checkpoint until a phone has brought it the valley's last transfer list.
 - A lying proposer can get a snapshot of old lengths certified, which delays a useful one by an interval. It can at most double the rate of builds.

@@ -1,10 +1,10 @@
-//! Reads a new backup back, and lets chargers prune what the one before it holds.
+//! Reads a new backup back, and lets chargers prune what an earlier one holds too.
 
 use std::path::Path;
 
 use anyhow::{Context as _, ensure};
 use cowbridge_node::{Disks, Node, provision_identity};
-use cowbridge_office::Watermarks;
+use cowbridge_office::{WATERMARK_DELAY_S, Watermarks};
 use cowbridge_protocol::{BackupWatermark, Hash};
 use cowbridge_runtime::{FileFormat, GenesisFile, PortableFile};
 use cowbridge_storage::{FileDisk, MemoryDisk};
@@ -16,15 +16,16 @@ use crate::directory::{DATA_DIRECTORY, GENESIS_FILE};
 use crate::key_backup::FileCipher;
 
 /// In the office's directory, and in no backup: a restored office begins with two new backups.
-const NEWEST_BACKUP_FILE: &str = "newest-backup";
+const CANDIDATE_FILE: &str = "next-watermark";
 
+/// The backup that gets the next watermark. Every later one includes it.
 #[derive(Deserialize, Serialize)]
-struct NewestBackup {
+struct Candidate {
     network: Hash,
     contents: BackupWatermark,
 }
 
-impl PortableFile for NewestBackup {
+impl PortableFile for Candidate {
     const KIND: &'static str = "watermark";
     const VERSION: u16 = 1;
 }
@@ -52,16 +53,19 @@ fn inspect_ledger(context: &Context) -> anyhow::Result<BackupWatermark> {
 
 /// Call it once a backup is complete, and its files are verified copies of the data directory as it still is.
 pub(crate) fn advance_watermark(context: &mut Context) -> anyhow::Result<()> {
-    if !context.books.office.has_prunable_entries() {
+    let (path, network) =
+        (context.directory.path.join(CANDIDATE_FILE), context.books.office.get_node().get_identity().network);
+    if !context.books.office.has_prunable_entries() && !path.exists() {
         return Ok(());
     }
-    let (path, network) =
-        (context.directory.path.join(NEWEST_BACKUP_FILE), context.books.office.get_node().get_identity().network);
-    let newest = NewestBackup { network, contents: inspect_ledger(context)? };
-    let previous = NewestBackup::read(&path).ok().filter(|previous| previous.network == network);
-    newest.write(&path)?;
-    if let Some(previous) = previous.filter(|previous| newest.contents.includes(&previous.contents)) {
-        Watermarks::new(&mut context.books.office).publish_watermark(previous.contents, context.time)?;
+    let contents = inspect_ledger(context)?;
+    let candidate = Candidate::read(&path).ok().filter(|it| it.network == network && contents.includes(&it.contents));
+    if candidate.as_ref().is_some_and(|it| it.contents.backup_time.abs_diff(context.time) < WATERMARK_DELAY_S) {
+        return Ok(());
+    }
+    Candidate { network, contents }.write(&path)?;
+    if let Some(candidate) = candidate {
+        Watermarks::new(&mut context.books.office).publish_watermark(candidate.contents, context.time)?;
     }
     Ok(())
 }

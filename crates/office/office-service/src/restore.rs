@@ -41,6 +41,8 @@ pub struct RestoreReport {
     /// When the restored ledger was copied, or the newest source if none was restored.
     pub time: i64,
     pub is_ledger_restored: bool,
+    /// The message of the alarm `backup_too_old`, if the resulting ledger lacks what chargers may have pruned.
+    pub backup_too_old: Option<String>,
     pub is_key_restored: bool,
     pub is_treasury_restored: bool,
     /// When the restored treasury database was last changed.
@@ -188,6 +190,7 @@ pub fn restore_office(directory: &OfficeDirectory, request: &Restore) -> anyhow:
     Ok(RestoreReport {
         time: ledger_time.unwrap_or(sources[0].manifest.time),
         is_ledger_restored: ledger_time.is_some(),
+        backup_too_old: files.find_watermark_alarm(&treasury)?.map(|alarm| alarm.message),
         is_key_restored,
         is_treasury_restored: database.is_some(),
         last_change_time,

@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::{Disks, Identity, Network, provision_identity};
-use cowbridge_office::{Office, RecordRecovery};
+use cowbridge_office::{Alarm, Office, RecordRecovery};
 use cowbridge_phone::RosterFile;
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::BackupWatermark;
 use cowbridge_runtime::{FileFormat, GenesisFile, QuorumConfig, read_toml};
 use cowbridge_storage::{Disk, FileDisk, MemoryDisk, sync_file};
+use cowbridge_treasury::{RecordIndex, Treasury};
 use itertools::Itertools;
 
 use crate::backup::{KEY_FILE, copy_file, get_database_file, get_plain_path};
@@ -29,6 +30,27 @@ pub(crate) fn move_aside(office_path: &Path, name: impl AsRef<Path>, replaced_di
 /// Moves a file of a [`Source`], which has not been synced.
 pub(crate) fn move_durably(source: &Path, target: &Path) -> std::io::Result<()> {
     fs::rename(source, target).and_then(|()| sync_file(target))
+}
+
+/// What a restore compares of two ledgers.
+struct LedgerSummary {
+    entry_count: u64,
+    record_count: u64,
+    contents: BackupWatermark,
+    /// The newest one among its records.
+    watermark: Option<BackupWatermark>,
+}
+
+impl LedgerSummary {
+    fn new(office: &Office) -> Self {
+        let replica = office.get_node().get_replica();
+        Self {
+            entry_count: replica.list_log_ids().map(|log| u64::from(replica.get_held_length(log))).sum(),
+            record_count: replica.get_held_records().iter().map(|run| run.end - run.start).sum(),
+            contents: office.describe_held_ledger(),
+            watermark: replica.read_backup_watermark(),
+        }
+    }
 }
 
 /// Creating it changes no file.
@@ -77,39 +99,55 @@ impl<'a> FileRestore<'a> {
         self.open_office(data, secure)
     }
 
-    fn inspect_ledger(&self, data_directory: &Path) -> anyhow::Result<Office> {
-        self.open_ledger(FileDisk::open_read_only(data_directory)?)
-    }
-
     /// Returns whether the office can start with its secure directory.
     pub fn has_intact_guards(&self) -> bool {
         FileDisk::open_read_only(&self.office_path.join(SECURE_DIRECTORY))
             .is_ok_and(|secure| self.open_office(MemoryDisk::new(), secure).is_ok())
     }
 
-    /// Takes the ledger with the most entries, and adds the records that only the office's own has. A backup that was
-    /// taken after a restore can have fewer than an older one. Returns its time, unless the own ledger stays.
+    /// Changes no file. The result does not count what its archive has lost.
+    fn inspect_ledger(&self, data_directory: &Path) -> anyhow::Result<Office> {
+        let mut office = self.open_ledger(FileDisk::open_read_only(data_directory)?)?;
+        office.get_node_mut().scrub_whole_archive();
+        Ok(office)
+    }
+
+    /// Returns the alarm that the restored office will raise, if its ledger is older than a watermark in it or in `treasury`.
+    pub fn find_watermark_alarm(&self, treasury: &Treasury) -> anyhow::Result<Option<Alarm>> {
+        let mut office = self.inspect_ledger(&self.office_path.join(DATA_DIRECTORY))?;
+        for number in RecordIndex::new(treasury).list_record_numbers()?.into_iter().sorted() {
+            if !office.get_node().get_replica().get_held_records().contains(&number) {
+                office.get_node_mut().receive_record(RecordIndex::new(treasury).read_record(number)?, 0)?;
+            }
+        }
+        Ok(office.find_watermark_alarm())
+    }
+
+    /// Takes the ledger with the most entries among those that have all that chargers may have pruned, or else among all, and
+    /// adds the records that only the office's own has. A backup that was taken after a restore can have fewer than an
+    /// older one. Returns its time, unless the own ledger stays.
     pub fn restore_ledger(&self, replaced_directory: &Path) -> anyhow::Result<Option<i64>> {
-        let measure_ledger = |office: &Office| {
-            let replica = office.get_node().get_replica();
-            let lengths =
-                (0..replica.count_logs()).map(|log| replica.get_held_length(ChargerId::from_index(log as usize)));
-            let record_count: u64 = replica.get_held_records().iter().map(|run| run.end - run.start).sum();
-            (lengths.map(u64::from).sum::<u64>(), record_count)
-        };
         let ledgers = self.sources.iter().filter_map(|source| source.ledger.as_ref()).sorted_by_key(|(_, time)| time);
-        let sizes = ledgers.map(|ledger| Ok((measure_ledger(&self.inspect_ledger(&ledger.0)?), ledger)));
-        let largest = sizes.collect::<anyhow::Result<Vec<_>>>()?.into_iter().max_by_key(|&(size, _)| size);
-        let mut own_records = Vec::new();
-        if let Ok(mut own) = self.inspect_ledger(&self.office_path.join(DATA_DIRECTORY)) {
-            own.get_node_mut().scrub_whole_archive();
-            if largest.is_none_or(|(size, _)| size <= measure_ledger(&own)) {
+        let summaries = ledgers.map(|ledger| Ok((LedgerSummary::new(&self.inspect_ledger(&ledger.0)?), ledger)));
+        let summaries = summaries.collect::<anyhow::Result<Vec<_>>>()?;
+        let own =
+            self.inspect_ledger(&self.office_path.join(DATA_DIRECTORY)).ok().map(|own| (LedgerSummary::new(&own), own));
+        let all_summaries = summaries.iter().map(|(summary, _)| summary).chain(own.iter().map(|(summary, _)| summary));
+        let watermarks = Vec::from_iter(all_summaries.filter_map(|summary| summary.watermark.clone()));
+        let compute_rank = |summary: &LedgerSummary| {
+            let included_count = watermarks.iter().filter(|watermark| summary.contents.includes(watermark)).count();
+            (included_count, summary.entry_count, summary.record_count)
+        };
+        let ranks = summaries.iter().map(|(summary, ledger)| (compute_rank(summary), *ledger));
+        let (best, mut own_records) = (ranks.max_by_key(|&(rank, _)| rank), Vec::new());
+        if let Some((summary, own)) = own {
+            if best.is_none_or(|(rank, _)| rank <= compute_rank(&summary)) {
                 return Ok(None);
             }
             let numbers = own.get_node().get_replica().get_held_records().iter().cloned().flatten();
             own_records.extend(numbers.filter_map(|number| own.read_signed_record(number)));
         }
-        let (staging_directory, ledger) = (replaced_directory.join("ledger"), largest.map(|(_, ledger)| ledger));
+        let (staging_directory, ledger) = (replaced_directory.join("ledger"), best.map(|(_, ledger)| ledger));
         FileDisk::open(&staging_directory)?;
         for entry in ledger.map(|(directory, _)| directory.read_dir()).transpose()?.into_iter().flatten() {
             let entry = entry?;

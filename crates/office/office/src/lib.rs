@@ -84,4 +84,4 @@ pub use settlement::{SettlementReport, Settlements};
 pub use signing::{Committed, EpochLease};
 pub use text::{normalize_identifier, normalize_text};
 pub use validators::{PlanPublisher, ValidatorSets, ValleyValidators};
-pub use watermarks::Watermarks;
+pub use watermarks::{WATERMARK_DELAY_S, Watermarks};

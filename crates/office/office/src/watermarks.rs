@@ -7,8 +7,9 @@ use cowbridge_scenario::DAY_S;
 
 use crate::{Alarm, AlarmKind, Office, OfficeError};
 
-/// A watermark has a length per log, and every charger stores it.
-const MIN_WATERMARK_INTERVAL_S: i64 = 7 * DAY_S;
+/// A backup gets its watermark only from one that is this much newer. Backups of one sitting tend to share a disk, or to be
+/// trials that nobody keeps. It also bounds the rate of watermarks, which have a length per log.
+pub const WATERMARK_DELAY_S: u64 = 7 * DAY_S as u64;
 
 pub struct Watermarks<'a> {
     office: &'a mut Office,
@@ -35,6 +36,16 @@ impl Office {
             backup_time: time,
             block_counts: replica.list_log_ids().map(count_blocks).collect(),
             records: restored.get_held_records().iter().cloned().collect(),
+        }
+    }
+
+    /// Describes all that the ledger holds, final or not, for a comparison with a watermark.
+    pub fn describe_held_ledger(&self) -> BackupWatermark {
+        let replica = self.node.get_replica();
+        BackupWatermark {
+            block_counts: replica.list_log_ids().map(|log| replica.get_held_length(log) / BLOCK_LENGTH).collect(),
+            records: replica.get_held_records().iter().cloned().collect(),
+            ..BackupWatermark::default()
         }
     }
 
@@ -65,13 +76,11 @@ impl<'a> Watermarks<'a> {
     }
 
     /// Signs the `watermark` of a verified backup, once a newer backup is verified too. Returns whether it has: it skips one
-    /// that is too soon after the last, or that adds nothing to it.
+    /// that adds nothing to the last.
     pub fn publish_watermark(self, watermark: BackupWatermark, time: i64) -> Result<bool, OfficeError> {
         let is_due = self.office.node.get_replica().read_backup_watermark().is_none_or(|previous| {
             // Chargers may have pruned up to the last one, so the oldest permitted backup must hold all of that.
-            watermark.includes(&previous)
-                && !previous.includes(&watermark)
-                && watermark.backup_time.saturating_sub(previous.backup_time) >= MIN_WATERMARK_INTERVAL_S
+            watermark.includes(&previous) && !previous.includes(&watermark)
         });
         if is_due {
             self.office.sign_private(&PrivateRecord::BackupWatermark(watermark), time)?;

@@ -5,9 +5,11 @@ use std::io::{IsTerminal, stdout};
 use std::path::PathBuf;
 
 use anyhow::Context;
+use cowbridge_office::WATERMARK_DELAY_S;
 use cowbridge_office_service::backup::{BackUp, MirrorChange, SetMirror};
 use cowbridge_office_service::key_backup::GetPassphrase;
 use cowbridge_office_service::restore::{Restore, RestoreReport, create_empty_treasury, restore_office};
+use cowbridge_runtime::get_unix_time;
 use cowbridge_treasury::RevokedAccess;
 use serde_json::json;
 
@@ -146,6 +148,13 @@ fn describe_restore(report: &RestoreReport) -> Output {
         false => "No backup has a newer intact ledger than the office.".into(),
     };
     let mut lines = vec![format!("{ledger} Run `office serve` until phones have brought the rest.")];
+    // No backup has the watermarks that were signed after it.
+    let may_be_too_old = report.is_ledger_restored && get_unix_time().abs_diff(report.time) >= WATERMARK_DELAY_S;
+    lines.extend(report.backup_too_old.as_ref().map(|message| format!("{message}.")).or(may_be_too_old.then(|| {
+        "This ledger is over a week old. If a later backup exists, restore again with it: chargers may have pruned what \
+         this one lacks."
+            .into()
+    })));
     lines
         .extend(report.is_key_restored.then(|| "Restored the office's key. Never start the old machine again.".into()));
     lines.push(match (report.is_treasury_restored, report.is_held) {
