@@ -1,12 +1,13 @@
 //! The order of a short upload to a low-traffic charger.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Cooperative, Founding, OPENING_WH, ScriptedCharger, ScriptedPhone, run_contact};
 use cowbridge_node::Replica;
 use cowbridge_phone::PlugIn;
-use cowbridge_protocol::{ChargerId, DriverId, SegmentWriter};
+use cowbridge_protocol::{ChargerId, DriverId, SegmentReader, SegmentWriter};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Summary};
 
@@ -118,21 +119,40 @@ fn first_short_window_finalizes_the_own_valley_and_then_the_one_with_its_validat
     );
 }
 
+/// They follow every entry of the upload and displace none, compared with an upload to a charger that holds them.
 #[test]
 fn statements_of_a_valley_wait_until_the_charger_can_verify_them() {
-    let mut held_counts = Vec::new();
-    sweep_first_windows(|cooperative, _| {
-        let summary = read_quiet_summary(cooperative);
-        // The window has ended within valley 0. What no block could use may hold some of the four statements.
-        if summary.get_log(ChargerId(0)).end > 0 && summary.get_log(ChargerId(2)).end == 0 {
-            let held =
-                summary.statements.iter().filter(|position| position.signer < ChargerId(4) && position.counter > 0);
-            held_counts.push(held.count());
+    let (mut cooperative, mut case_count) = (create_backlog(0), 0);
+    let lacking = read_quiet_summary(&mut cooperative);
+    let mut holding = lacking.clone();
+    holding.statements.iter_mut().filter(|it| it.signer < ChargerId(4)).for_each(|position| position.counter = 100);
+    for window_bytes in (3_000..16_000).step_by(100) {
+        let [(ends, statement_count), (expected_ends, other_count)] = [&lacking, &holding].map(|summary| {
+            cooperative.time -= cooperative.time % 256;
+            let (mut ends, mut statement_count, mut trailing_count) = (BTreeMap::new(), 0, 0);
+            for message in script_upload(&mut cooperative, QUIET, summary, window_bytes) {
+                match message {
+                    Message::Segments(bytes) => {
+                        let segments = SegmentReader::new(FOUNDING.get_directory()).read_stored(&bytes, |_, _| None);
+                        ends.extend(segments.unwrap().iter().map(|segment| (segment.get_log(), segment.get_end())));
+                        // Only those ahead of an entry count.
+                        statement_count += std::mem::take(&mut trailing_count);
+                    }
+                    Message::Statement(_) | Message::CodedStatement(_) => trailing_count += 1,
+                    _ => {}
+                }
+            }
+            (ends, statement_count)
+        });
+        // The window has ended within valley 0.
+        if expected_ends.contains_key(&ChargerId(0)) && !expected_ends.contains_key(&ChargerId(2)) {
+            assert_eq!(statement_count, other_count, "window_bytes={window_bytes}");
+            let has_all_entries = expected_ends.iter().all(|(log, end)| ends.get(log) >= Some(end));
+            assert!(has_all_entries, "window_bytes={window_bytes}: {ends:?} lacks some of {expected_ends:?}");
+            case_count += 1;
         }
-    });
-    // Only a remainder of almost a whole block holds a quorum's.
-    held_counts.sort();
-    assert!(matches!(held_counts[..], [.., 0..3, 0..4]), "held_counts={held_counts:?}");
+    }
+    assert!(case_count > 0);
 }
 
 #[test]
