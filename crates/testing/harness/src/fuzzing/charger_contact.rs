@@ -119,6 +119,9 @@ impl Run {
         let mut messages = generate_list(input, 10, |input| adversary.generate_updates(input))?.concat();
         messages.push(super::key_values::generate_key_positions(input)?);
         messages.push(adversary.generate_checkpoint_positions(input)?);
+        if input.ratio(1, 4)? {
+            messages.push(super::checkpoint_values::generate_snapshot_requests(input)?);
+        }
         messages.extend([Message::Receipts(receipts), adversary.generate_summary(input, Some(&reference))?]);
         _ = phone.exchange(charger, &messages);
         Ok(())

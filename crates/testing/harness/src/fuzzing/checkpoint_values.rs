@@ -6,8 +6,8 @@ use arbitrary::{Result, Unstructured};
 use cowbridge_fba::PlanId;
 use cowbridge_protocol::{Certificate, ChargerId, CheckpointRank, Claim, Commitment, CommitmentTag, WireCertificate};
 use cowbridge_sync::{
-    CheckpointId, CheckpointPosition, CheckpointSubject, CheckpointUpdate, HeldCheckpoint, Message, Salt,
-    TransferUpdate,
+    CheckpointId, CheckpointPosition, CheckpointSubject, CheckpointUpdate, HeldCheckpoint, Message, MissingPieces,
+    Salt, SnapshotRequest, TransferUpdate,
 };
 
 use super::values::{generate_bytes, generate_list, generate_number};
@@ -76,4 +76,18 @@ pub fn generate_positions(input: &mut Unstructured, certificate: WireCertificate
         })
     };
     generate_list(input, 2, generate_position).map(Message::CheckpointPositions)
+}
+
+/// Returns requests for snapshots that no checkpoint names.
+pub fn generate_snapshot_requests(input: &mut Unstructured) -> Result<Message> {
+    let generate_request = |input: &mut Unstructured| {
+        let missing = MissingPieces { root: [0; _], bitmap: generate_bytes(input)?.to_vec() };
+        Ok(SnapshotRequest { missing, relay_days: input.int_in_range(0..=SnapshotRequest::MAX_RELAY_DAYS)? })
+    };
+    generate_list(input, 2, generate_request).map(Message::SnapshotRequests)
+}
+
+/// The logs may repeat, or be unknown.
+pub fn generate_followed_valleys(input: &mut Unstructured) -> Result<Message> {
+    generate_list(input, 3, |input| generate_number(input).map(ChargerId)).map(Message::FollowedValleys)
 }

@@ -12,6 +12,7 @@ use cowbridge_sync::{
 };
 
 use super::adversary::{Adversary, HONEST_CHARGERS};
+use super::checkpoint_values::{generate_followed_valleys, generate_snapshot_requests};
 use super::values::{generate_list, generate_number};
 use crate::{Founding, ScriptedCharger, derive_key};
 
@@ -164,8 +165,11 @@ impl Run {
             Message::ReceiptStatuses(statuses),
             super::key_values::generate_key_positions(input)?,
             self.adversary.generate_checkpoint_positions(input)?,
-            summary.clone(),
         ]);
+        if input.ratio(1, 4)? {
+            messages.extend([generate_snapshot_requests(input)?, generate_followed_valleys(input)?]);
+        }
+        messages.push(summary.clone());
         let Ok(mut answers) = charger.exchange(&mut self.phone, &messages) else { return Ok(()) };
         if let (Message::Summary(sent), Some(Message::Summary(answer))) = (summary, answers.pop()) {
             let reference = Summary::decode(*sent, None).expect("the phone has decoded it");
