@@ -66,4 +66,5 @@ The model also has the valley-wide plan of the guard, and a validator that leave
 - The guard holds a fingerprint of each certified head, so a conflicting certificate reverses nothing that a charger has applied. A charger without the entries cannot see that a longer certificate leaves its earlier one. That takes more liars than the threshold tolerates.
 - An owner with a stricter set gets a whole quorum only from phones that have met its charger before.
 - A set without an echo rule needs its members' declared sets, which travel in statements.
+- A phone takes the certificate of a founding set without an echo rule on a charger's word. A lying charger can replace it on that phone, but not one that the phone has verified.
 - A valley of more than 2,048 logs gets no checkpoints.

@@ -192,8 +192,11 @@ impl Phone {
                 && held.is_timely(checkpoint.round, current_round)
                 && validators.is_none_or(|validators| checkpoint.is_scheduled(validators.iter().copied()))
         };
-        if is_whole && certificate.get_hashes().is_some() && reaches_threshold.is_none_or(|reaches| reaches && is_newer)
-        {
+        // A certificate on a charger's word replaces only another such one.
+        let is_held_verified =
+            held.get_certificate().is_some_and(|it| it.reaches_planned_threshold(directory).is_some());
+        let is_replacement = reaches_threshold.map_or(!is_held_verified, |reaches| reaches && is_newer);
+        if is_whole && certificate.get_hashes().is_some() && is_replacement {
             held.replace_certificate(certificate, current_round);
         } else if is_held || reaches_threshold.unwrap_or(is_whole) || is_proposed() {
             held.insert_proposal(certificate, directory);

@@ -24,14 +24,18 @@ impl Certifier<'_> {
     }
 
     fn list_proofs(&self, [shorter, longer]: [&Certificate; 2]) -> Vec<(ChargerId, Proof)> {
-        let Some((log, path)) = self.find_conflict(shorter, longer) else { return Vec::new() };
+        let is_suspect =
+            |it: &&CheckpointSignature| longer.has_signer(it.signer) && !self.evidence.is_convicted(it.signer);
+        let signatures = Vec::from_iter(shorter.list_signatures().iter().filter(is_suspect));
+        // A path reads up to a proof's size from the archive, and any phone can send a checkpoint without signatures.
+        let conflict = (!signatures.is_empty()).then(|| self.find_conflict(shorter, longer)).flatten();
+        let Some((log, path)) = conflict else { return Vec::new() };
         let build_proof = |&signature: &CheckpointSignature| {
             let longer = attest_head(longer, *longer.find_signature(signature.signer)?, log)?;
             let proof = Proof::Conflict { shorter: attest_head(shorter, signature, log)?, longer, path: path.clone() };
             (encode(&proof).len() <= MAX_PROOF_BYTES).then_some((signature.signer, proof))
         };
-        let signatures = shorter.list_signatures().iter();
-        signatures.filter(|signature| !self.evidence.is_convicted(signature.signer)).filter_map(build_proof).collect()
+        signatures.into_iter().filter_map(build_proof).collect()
     }
 
     /// Returns a log whose head in `longer` does not extend that in `shorter`, and the path between their lengths. The

@@ -496,6 +496,31 @@ fn phone_carries_a_certificate_across_its_restart_and_none_with_too_few_signers(
     assert_eq!(get_certified_claim(&cooperative, DISTANT, ORIGIN), Some(branch.get_claim(9)));
 }
 
+/// No record names the founding validators of valley 1, so a phone takes their certificates on a charger's word.
+#[test]
+fn forged_founding_certificate_displaces_no_verified_one_on_a_phone() {
+    let mut cooperative = create_cooperative();
+    cooperative.buy_energy(DriverId(0), DISTANT, 1_000).unwrap();
+    let sets = [("valley-1", &build_set(0))];
+    let plans = ValidatorSets::new(&cooperative.office).draft_plans(&sets.into(), true).unwrap();
+    PlanPublisher::new(&mut cooperative.office).publish_plans(plans, cooperative.time).unwrap();
+    cooperative.send_courier_to_office();
+    cooperative.certify_among(&list_chargers(0..13));
+    let expected = cooperative.machines[DISTANT].find_certified_checkpoint(DISTANT).cloned().unwrap();
+    assert_ne!(expected.plan, PlanId::Founding);
+    let plug_in = cooperative.plan_plug_in(0);
+    let (mut liar, _) = ScriptedCharger::connect(&FOUNDING, ChargerId(0), &mut cooperative.courier, plug_in).unwrap();
+    liar.skip_ledger(&mut cooperative.courier);
+    let WireCertificate { checkpoint, hashes, signatures } =
+        draft_claims(&[(DISTANT, Claim { length: 1, hash: [1; 32] })]);
+    let update = CheckpointUpdate { subject: CheckpointSubject::New(checkpoint), is_whole: true, hashes, signatures };
+    liar.exchange(&mut cooperative.courier, &[Message::Checkpoint(update), Message::End]).unwrap();
+    // A restart drops the charger's certificates.
+    cooperative.machines[DISTANT].restart(0);
+    cooperative.send_courier(DISTANT);
+    assert_eq!(cooperative.machines[DISTANT].find_certified_checkpoint(DISTANT), Some(&expected));
+}
+
 #[test]
 fn nothing_is_proposed_before_format_4_is_active() {
     static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(4).with_format(LedgerFormat::VERSION_3));
