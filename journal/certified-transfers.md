@@ -19,4 +19,17 @@
 - A listed transfer is the one in the final entry, so an Applied, a Followed and a Certified validator read the same driver and amount. One that lacks the list waits, as it does for a missing entry.
 - Phones verify the list by its hash and cannot read it. A sender estimates the missing items from the difference of two ranks. If the hash then differs, the receiver asks for the whole list.
 - A destination that has been cut off for longer than the window sees a gap. It takes in nothing after the gap until it has the source's earlier entries or its snapshot, so no credit is lost.
+- A node requests the snapshot at a gap, and for any cited transfer that it lacks and that the snapshot covers. A transfer between the snapshot and the list waits for the next snapshot, up to five weeks.
+- A charger that has had no list of a log before requests it only for a listed transfer to itself. Otherwise each new charger would fetch the snapshots of all valleys, although no earlier transfer can name it.
 - The list of a valley with hundreds of very active sources can exceed 200 KiB. Its checkpoints then carry none.
+
+## What failed
+
+| First version | Effect | Rule now |
+| --- | --- | --- |
+| A validator requested the snapshot only for a transfer more than 8,192 entries old | The limit of 128 transfers is usually reached first. The destination's log stalled at a validator that had missed the lists, and a promotion never requested anything | Each failed lookup requests the snapshot if that covers the entry |
+| A destination requested it only for a later transfer to itself | A single transfer in the gap never arrived | Each gap after a known prefix requests it |
+| The notices did not name their log | After an abandonment the charger tried to take the old log's transfers into the successor, and passed over those to the successor | The file names its log, and a change rebuilds the notices |
+| A row called a transfer final only if its entry was held | The wallet showed spent credit as both in transit and owed, for as long as the valley stayed certified | A transfer is final once it is spendable or taken in |
+
+`certified_valleys` in the swarms draws transfers, bursts that overrun the lists, changes of state, power cuts and lost data directories, with phones that carry no entries between the valleys.

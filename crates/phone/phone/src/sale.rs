@@ -277,7 +277,10 @@ impl PhoneSale {
             // A transfer that is final elsewhere may not have reached this charger.
             let is_expecting_credit = || {
                 let row = phone.wallet.accounts.get_rows(Basis::Shown).get(&charger);
-                row.is_some_and(|row| row.incoming.iter().any(|it| it.is_final && offer.payment_end <= row.payment_end))
+                let row = row.filter(|row| offer.payment_end <= row.payment_end);
+                let transfers = row.iter().flat_map(|row| &row.incoming).filter(|transfer| transfer.is_final);
+                // An early transfer that has been spent leaves an equal debt in the row.
+                transfers.map(|it| u64::from(it.amount_wh)).sum::<u64>() > row.map_or(0, |row| row.debt_wh.into())
                     || phone.get_balance(time).in_transit.iter().any(|transit| transit.destination == charger)
             };
             let refusal = match offered_wh {

@@ -2,15 +2,19 @@
 
 use cowbridge_fba::{CertifiedPrefix, PlanId};
 use cowbridge_ledger::Citations;
+use cowbridge_phone::Phone;
 use cowbridge_protocol::{
-    ChargerId, Checkpoint, CheckpointHead, CheckpointSignature, Claim, ROUND_MINUTES, WireCertificate,
+    ChargerId, Checkpoint, CheckpointHead, CheckpointSignature, Claim, DriverId, ROUND_MINUTES, WireCertificate,
 };
+use cowbridge_storage::MemoryDisk;
 
 use crate::{Cooperative, Founding, Machine, derive_key};
 
 pub const ROUND_S: i64 = 60 * ROUND_MINUTES as i64;
 /// Enough for a live proposer in every valley, and then for its certificate to spread.
 const MAX_CERTIFICATION_ROUND_COUNT: usize = 12;
+/// For a certificate, the request for its snapshot, and the pieces.
+const ENTRYLESS_TOUR_COUNT: usize = 3;
 
 impl Founding {
     /// Returns a checkpoint of `claims`, which ascend by log, with all hashes and no signature. It is of round 0 and of
@@ -63,6 +67,23 @@ impl Machine {
 }
 
 impl Cooperative {
+    /// Lets a phone tour `chargers` that loses its cached entries before each visit. So it carries only their
+    /// certificates, transfer lists, snapshots, statements and records.
+    pub fn gossip_without_entries(&mut self, chargers: &[ChargerId]) {
+        let disk = MemoryDisk::new();
+        let mut other_phone = self.founding.create_phone(DriverId(99), &disk);
+        std::mem::swap(&mut self.courier, &mut other_phone);
+        for &charger in chargers.iter().cycle().take(ENTRYLESS_TOUR_COUNT * chargers.len()) {
+            let exchange = self.send_courier(charger);
+            assert!(exchange.outcome.is_synced, "charger={charger}: {exchange:?}");
+            self.courier.save_relay(self.time).unwrap();
+            let files = disk.list_files().into_iter().filter(|file| file.starts_with("relay-segments"));
+            files.for_each(|file| disk.discard_file(&file));
+            self.courier = Phone::open(self.founding.region.clone(), Box::new(disk.clone())).unwrap();
+        }
+        self.courier = other_phone;
+    }
+
     /// Advances the clock by one round of checkpoints, and lets `chargers` gossip.
     pub fn run_round(&mut self, chargers: &[ChargerId]) {
         self.time += ROUND_S;

@@ -279,6 +279,9 @@ impl<'a> AccountReporter<'a> {
             let source = EntryId { log, sequence: notice.sequence };
             transfers.extend(notice.find_transfer(self.replica.own_log).map(|transfer| (source, transfer)));
         }
+        // For solvency, the row of the source still contains their credit.
+        let listed = self.replica.certified_transfers.list_transfers(driver);
+        transfers.extend(listed.filter(|_| matches!(purpose, ReportPurpose::Wallet)));
         for &source in known_transfers {
             logs.insert(source.log);
             if !transfers.contains_key(&source)
@@ -297,7 +300,8 @@ impl<'a> AccountReporter<'a> {
         let mut rows = AccountRows::from_iter(logs.into_iter().filter_map(describe_log));
         rows.extend(projected_rows);
         for (source, Transfer { destination, amount_wh, .. }) in transfers {
-            let is_final = source.sequence < self.replica.get_final_length(source.log);
+            let is_final =
+                self.replica.is_transfer_spendable(source) || !self.replica.is_in_transit(source, destination);
             rows.entry(destination).or_default().incoming.push(IncomingTransfer { source, amount_wh, is_final });
         }
         for (log, amount_wh) in RecordLookup::new(self.replica).list_write_offs(driver) {

@@ -25,7 +25,9 @@ const RETAINED_ENTRY_COUNT: u32 = 32_768;
 
 #[derive(Default, Deserialize, Serialize)]
 pub(super) struct CertifiedTransfers {
-    /// The final transfers to applied logs: driver, destination and amount.
+    /// The log that `notices` and `request_ends` are for.
+    own_log: Option<ChargerId>,
+    /// The final transfers to applied logs, and to those whose enrolment has not arrived: driver, destination and amount.
     transfers: BTreeMap<EntryId, (DriverId, ChargerId, u32)>,
     /// Indexed by log: below this length, `notices` has every transfer that this charger has yet to take in.
     gapless_lengths: Vec<u32>,
@@ -95,7 +97,22 @@ impl Replica {
             };
         self.certified_transfers =
             bytes.and_then(|bytes| decode(&self.store_cipher.decrypt(&bytes)?).ok()).unwrap_or_default();
+        self.reindex_certified_transfers();
         Ok(())
+    }
+
+    /// Replaces the notices, if they are for a log that the charger has left.
+    pub(super) fn reindex_certified_transfers(&mut self) {
+        let store = &mut self.certified_transfers;
+        if std::mem::replace(&mut store.own_log, self.own_log) == self.own_log {
+            return;
+        }
+        (store.notices, store.request_ends) = Default::default();
+        for (&EntryId { log, sequence }, &(driver, destination, amount_wh)) in &store.transfers.clone() {
+            if Some(destination) == self.own_log && sequence < store.get_gapless_length(log) {
+                store.push_notice(log, Notice { sequence, driver, kind: NoticeKind::IncomingTransfer { amount_wh } });
+            }
+        }
     }
 
     /// Writes new notices at once, and other changes once per `round`.
@@ -148,13 +165,13 @@ impl Replica {
         let (old_length, final_length) = (self.certified_transfers.get_gapless_length(log), self.get_final_length(log));
         let has_passed_gap =
             || self.get_prefix(own_log).is_some_and(|own| own.has_passed_transfer(log, entries.start - 1));
-        let mut gapless_length =
-            if entries.start <= old_length.max(final_length) || has_passed_gap() { entries.end } else { 0 };
+        let known_length = old_length.max(final_length);
+        let has_gap = entries.start > known_length && !has_passed_gap();
+        let mut gapless_length = if has_gap { 0 } else { entries.end };
         // Those of the held entries are copied, so that damage to the archive opens no gap.
         let notices = self.logs[log].content.list_all_notices().filter(|notice| notice.sequence < final_length);
-        let own_transfers = notices.filter(|notice| matches!(notice.kind, NoticeKind::IncomingTransfer { .. }));
         let mut transfers =
-            BTreeMap::from_iter(own_transfers.filter_map(|it| Some((it.sequence, it.find_transfer(self.own_log)?))));
+            BTreeMap::from_iter(notices.filter_map(|it| Some((it.sequence, it.find_transfer(self.own_log)?))));
         for item in items.iter().filter(|item| item.sequence < entries.end) {
             match (item.kind, self.decrypt_item(item)) {
                 (ListedKind::Requests, Some(bytes)) => self.read_listed_requests(item, &bytes, own_log),
@@ -168,15 +185,17 @@ impl Replica {
                 },
             }
         }
+        // A charger that knows nothing of the log is usually new, and would request the snapshots of all valleys.
+        if has_gap && (known_length > 0 || transfers.values().any(|transfer| transfer.destination == own_log)) {
+            self.request_earlier_transfers(EntryId { log, sequence: known_length });
+        }
         for (sequence, Transfer { driver, destination, amount_wh }) in transfers {
-            if self.has_log(destination) && self.get_log_target(destination) == ValleyState::Applied {
+            if self.get_log_target(destination) == ValleyState::Applied {
                 self.certified_transfers.transfers.insert(EntryId { log, sequence }, (driver, destination, amount_wh));
             }
             if destination == own_log && (old_length..gapless_length).contains(&sequence) {
                 let notice = Notice { sequence, driver, kind: NoticeKind::IncomingTransfer { amount_wh } };
                 self.certified_transfers.push_notice(log, notice);
-            } else if destination == own_log && sequence >= old_length.max(final_length) && gapless_length == 0 {
-                self.request_earlier_transfers(log);
             }
         }
         let lengths = &mut self.certified_transfers.gapless_lengths;

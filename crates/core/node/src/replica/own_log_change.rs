@@ -18,6 +18,7 @@ impl Replica {
         self.records.index.grants.clear();
         self.records.index.allowances.clear_own_records();
         self.reapply_records(first_record);
+        self.reindex_certified_transfers();
         for id in self.list_log_ids() {
             let notices = self.logs[id].content.get_notices().list_all();
             let mut notices = Vec::from_iter(notices.filter_map(|notice| self.reclassify_notice(id, notice)));

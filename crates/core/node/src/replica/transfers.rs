@@ -1,7 +1,7 @@
 //! Finds transfers in their source's log, whatever state the node holds that log in.
 
 use cowbridge_ledger::Transfer;
-use cowbridge_protocol::{ChargerId, EntryId, ListedKind};
+use cowbridge_protocol::{ChargerId, EntryId};
 
 use super::{LogContent, Notice, NoticeKind, Notices, ValleyState};
 use crate::Replica;
@@ -24,7 +24,10 @@ impl Replica {
         if let Some(transfer) = self.certified_transfers.find_transfer(source) {
             return Some(transfer);
         }
-        let log = self.logs.get(source.log.to_index()).filter(|log| source.sequence < log.get_finalized())?;
+        let Some(log) = self.logs.get(source.log.to_index()).filter(|log| source.sequence < log.get_finalized()) else {
+            self.request_earlier_transfers(source);
+            return None;
+        };
         // A notice spares reading the entry, which may be archived.
         let notices = log.content.list_all_notices().filter(|notice| notice.sequence == source.sequence);
         { notices }.find_map(|notice| notice.find_transfer(self.own_log)).or_else(|| self.read_transfer(source))
@@ -36,9 +39,8 @@ impl Replica {
             if Some(destination) == self.own_log { Self::get_final_length } else { Self::get_processed_length };
         let is_known =
             source.sequence < get_length(self, source.log) || self.certified_transfers.find_transfer(source).is_some();
-        if !is_known && source.sequence < ListedKind::Transfer.find_window_start(self.get_certified_length(source.log))
-        {
-            self.request_earlier_transfers(source.log);
+        if !is_known {
+            self.request_earlier_transfers(source);
         }
         is_known
     }

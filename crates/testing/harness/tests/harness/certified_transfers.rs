@@ -1,16 +1,18 @@
 //! Transfers and requests from a valley of which their destination has only certificates.
 
-use cowbridge_harness::{Branch, Cooperative, OPENING_WH};
+use cowbridge_harness::{Branch, Cooperative, OPENING_WH, ROUND_S};
 use cowbridge_ledger::Citations;
-use cowbridge_node::{Node, NoticeKind, ValleyState};
+use cowbridge_node::{Node, NoticeKind, SNAPSHOT_INTERVAL_ROUNDS, ValleyState};
 use cowbridge_phone::Phone;
 use cowbridge_protocol::{
-    ChargerId, Checkpoint, DriverId, EntryId, Operation, TransferList, TransferOrder, decode_listed_items,
+    ChargerId, Checkpoint, DriverId, EntryId, IncomingTransfer, Operation, TransferList, TransferOrder,
+    decode_listed_items,
 };
 use cowbridge_storage::{Disk, MemoryDisk};
 use cowbridge_sync::{Refusal, TransferUpdate};
 
 use crate::certificates::{DISTANT, FOUNDING, ORIGIN, create_cooperative, list_chargers};
+use crate::successor_logs::abandon_logs;
 
 const DRIVER: DriverId = DriverId(0);
 
@@ -137,6 +139,21 @@ fn rows_count_a_certified_transfer_once() {
     gossip_in_valley_1(&mut cooperative);
     for charger in [DISTANT, ChargerId(9)] {
         assert_eq!(sum_rows_wh(&cooperative, charger), i64::from(2 * OPENING_WH - 1_000), "charger={charger}");
+    }
+}
+
+/// A wallet shows any other transfer as in transit, and the deduction of an early one as a debt.
+#[test]
+fn rows_list_a_certified_transfer_as_final_before_and_after_it_is_taken_in() {
+    let (mut cooperative, mut branch) = (create_isolated_cooperative(), Branch::new(&FOUNDING, ORIGIN));
+    branch.append_transfer(DRIVER, DISTANT, 7_000);
+    certify_branch(&mut cooperative, &branch);
+    deliver_list(&mut cooperative, DISTANT);
+    let expected = IncomingTransfer { source: EntryId { log: ORIGIN, sequence: 0 }, amount_wh: 7_000, is_final: true };
+    for _ in 0..2 {
+        let rows = get_node(&mut cooperative, DISTANT).describe_accounts(DRIVER, [DISTANT].into(), &[], &mut 1_000);
+        assert_eq!(rows[&DISTANT].incoming, [expected]);
+        cooperative.buy_energy(DRIVER, DISTANT, 1_000).unwrap();
     }
 }
 
@@ -285,4 +302,100 @@ fn altered_list_is_rejected_and_the_true_one_still_arrives() {
     }
     deliver_list(&mut cooperative, DISTANT);
     assert_eq!(list_spendable_sequences(&cooperative), [0, 1]);
+}
+
+/// Appends enough transfers to push all earlier ones out of the list, and lets the validators certify a snapshot.
+fn displace_listed_transfers(cooperative: &mut Cooperative, branch: &mut Branch) {
+    (0..128).for_each(|_| branch.append_transfer(DriverId(2), ChargerId(9), 100));
+    certify_branch(cooperative, branch);
+    cooperative.time += i64::from(SNAPSHOT_INTERVAL_ROUNDS) * ROUND_S;
+    let valley = FOUNDING.get_directory().get_valleys().find_valley(ORIGIN).unwrap();
+    let has_snapshot = (0..24).any(|_| {
+        cooperative.run_round(&list_chargers(0..8));
+        let snapshot = cooperative.machines[0].get_node().get_replica().find_base_snapshot(valley);
+        snapshot.is_some_and(|snapshot| snapshot.scope.get_length(ORIGIN) == branch.get_length())
+    });
+    assert!(has_snapshot);
+}
+
+/// Lets `charger` fetch what it requests of valley 0 from a validator, except for entries.
+fn fetch_without_entries(cooperative: &mut Cooperative, charger: ChargerId) {
+    for _ in 0..2 {
+        cooperative.time += ROUND_S;
+        cooperative.gossip_without_entries(&[ChargerId(0), charger]);
+    }
+}
+
+#[test]
+fn validator_gets_a_cited_transfer_that_later_ones_have_displaced_from_the_list() {
+    let (mut cooperative, mut branch) = (create_isolated_cooperative(), Branch::new(&FOUNDING, ORIGIN));
+    branch.append_transfer(DRIVER, DISTANT, 7_000);
+    certify_branch(&mut cooperative, &branch);
+    deliver_list(&mut cooperative, DISTANT);
+    assert_eq!(drain_escrow(&mut cooperative, DRIVER), OPENING_WH + 7_000);
+    displace_listed_transfers(&mut cooperative, &mut branch);
+    // The destination would otherwise relay its list.
+    cooperative.machines[DISTANT].restart(0);
+    force_certified(&mut cooperative, DISTANT);
+    gossip_in_valley_1(&mut cooperative);
+    [10, 11].into_iter().for_each(|index| fetch_without_entries(&mut cooperative, ChargerId(index)));
+    gossip_in_valley_1(&mut cooperative);
+    assert_eq!(cooperative.machines[10].list_final_payments(DISTANT).len(), 1);
+}
+
+/// Returns what the destination sells after it has missed every list with a transfer to it.
+fn sell_after_missed_lists(has_earlier_list: bool) -> u32 {
+    let (mut cooperative, mut branch) = (create_isolated_cooperative(), Branch::new(&FOUNDING, ORIGIN));
+    branch.append_filler(1, 0);
+    certify_branch(&mut cooperative, &branch);
+    if has_earlier_list {
+        deliver_list(&mut cooperative, DISTANT);
+    }
+    branch.append_transfer(DRIVER, DISTANT, 7_000);
+    displace_listed_transfers(&mut cooperative, &mut branch);
+    fetch_without_entries(&mut cooperative, DISTANT);
+    drain_escrow(&mut cooperative, DRIVER)
+}
+
+#[test]
+fn destination_that_has_missed_lists_gets_its_transfer_without_a_later_one() {
+    assert_eq!(sell_after_missed_lists(true), OPENING_WH + 7_000);
+}
+
+#[test]
+#[should_panic(expected = "the transfer has not arrived")]
+fn destination_without_any_earlier_list_gets_its_transfer_without_a_later_one() {
+    assert_eq!(sell_after_missed_lists(false), OPENING_WH + 7_000, "the transfer has not arrived");
+}
+
+#[test]
+fn successor_log_takes_in_the_certified_transfers_to_it_and_none_to_the_abandoned_log() {
+    for is_restarted in [false, true] {
+        let (mut cooperative, mut branch) = (create_isolated_cooperative(), Branch::new(&FOUNDING, ORIGIN));
+        branch.append_transfer(DRIVER, DISTANT, 3_000);
+        let successor = abandon_logs(&mut cooperative, [DISTANT]);
+        cooperative.send_courier_to_office();
+        branch.append_transfer(DRIVER, successor, 7_000);
+        certify_branch(&mut cooperative, &branch);
+        deliver_list(&mut cooperative, DISTANT);
+        assert_eq!(list_spendable_sequences(&cooperative), [0]);
+        let data = cooperative.machines[DISTANT].data.copy_contents();
+        cooperative.replace_courier();
+        cooperative.send_courier_to_office();
+        cooperative.gossip_among(&[DISTANT]);
+        assert_eq!(cooperative.machines[DISTANT].charger.get_id(), successor);
+        if is_restarted {
+            // The power has failed before the file was written again.
+            let files =
+                Vec::from_iter(data.list_files().into_iter().filter(|it| it.starts_with("certified-transfers")));
+            assert!(!files.is_empty());
+            for file in files {
+                cooperative.machines[DISTANT].data.replace(&file, &data.read(&file).unwrap()).unwrap();
+            }
+            cooperative.machines[DISTANT].restart(0);
+            force_certified(&mut cooperative, DISTANT);
+        }
+        assert_eq!(list_spendable_sequences(&cooperative), [1], "is_restarted={is_restarted}");
+        assert_eq!([(); 2].map(|()| drain_escrow(&mut cooperative, DRIVER)), [7_000, 0]);
+    }
 }

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod bursts;
+mod certified_valleys;
 mod convergence;
 mod forks;
 mod garbage;

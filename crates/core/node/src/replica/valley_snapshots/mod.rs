@@ -162,14 +162,15 @@ impl Replica {
         self.read_replay_start(id).0
     }
 
-    /// Requests the snapshot of a certified valley, if it has transfers of `log` that the node lacks. A transfer list has
-    /// only the latest ones.
-    pub(super) fn request_earlier_transfers(&self, log: ChargerId) {
+    /// Requests the snapshot of a certified valley, if it covers the entry at `sequence` of `log` and the node lacks
+    /// that. A transfer list has only the latest transfers.
+    pub(super) fn request_earlier_transfers(&self, EntryId { log, sequence }: EntryId) {
         let valley = self.directory.get_valleys().find_valley(log);
         let catalog = valley
             .filter(|&it| self.get_valley_target(it) == ValleyState::Certified)
             .and_then(|it| self.find_catalog(it));
-        let has_transfers = |newest: &SnapshotDescriptor| newest.scope.get_start(log) > self.get_held_length(log);
+        let has_transfers =
+            |newest: &SnapshotDescriptor| newest.scope.get_start(log) > sequence.max(self.get_held_length(log));
         if let Some(catalog) = catalog.filter(|catalog| catalog.get_newest().is_some_and(has_transfers)) {
             catalog.is_base_missing.set(true);
         }
