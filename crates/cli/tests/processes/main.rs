@@ -1,6 +1,7 @@
 //! The office, charger, phone and proof commands, on real processes, sockets and disks.
 
 mod allowances;
+mod certified_transfers;
 mod configuration;
 mod cooperative;
 mod getting_started;

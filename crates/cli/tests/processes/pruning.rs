@@ -34,15 +34,6 @@ fn list_booked_sessions(cooperative: &Cooperative) -> Vec<Value> {
     statement["sessions"].as_array().unwrap().iter().map(describe_session).collect()
 }
 
-/// The history is so short that the phone carries all of it.
-fn delete_cached_entries(cooperative: &Cooperative) {
-    for path in fs::read_dir(cooperative.get_path("phone")).unwrap().map(|entry| entry.unwrap().path()) {
-        if path.file_name().unwrap().to_string_lossy().starts_with("relay-segments") {
-            fs::remove_file(path).unwrap();
-        }
-    }
-}
-
 fn sell_sessions(cooperative: &Cooperative) {
     (0..SALE_COUNT).for_each(|_| _ = cooperative.pay("a", 1));
 }
@@ -89,7 +80,7 @@ fn charger_that_has_pruned_loses_its_data_directory_and_recovers_from_a_snapshot
     cooperative.kill_charger("e");
     fs::remove_dir_all(cooperative.get_path("e/data")).unwrap();
     cooperative.start_charger("e");
-    delete_cached_entries(&cooperative);
+    cooperative.delete_cached_entries();
     cooperative.run_command(&cooperative.format_plug_in("e", ""));
     cooperative.carry_updates();
     assert!(count_pruned_entries(&cooperative) > 0);
@@ -115,7 +106,7 @@ fn office_restored_from_its_oldest_permitted_backup_gets_every_pruned_sale_back(
 
     // Only the charger that has pruned is left.
     CHARGERS.iter().for_each(|name| cooperative.kill_charger(name));
-    delete_cached_entries(&cooperative);
+    cooperative.delete_cached_entries();
     carry_until(&mut cooperative, "every sale is back", |it| list_booked_sessions(it) == expected);
     let alarms = cooperative.build_command("office alarms --json").output().unwrap().stdout;
     assert!(!String::from_utf8(alarms).unwrap().contains("backup_too_old"));
