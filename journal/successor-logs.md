@@ -37,11 +37,29 @@ nobody else may decide a position that they could still decide.
 The four exhaustive checks have one validator per set and 0.3 to 1.8 million states. Random runs have two sets of five with a
 Byzantine member. The model assumes that an index is started once; the reservations that ensure it have harness tests.
 
+## Keeping the other branch out of the books
+
+At first a returning quorum could make its branch final at the office too. In the harness, a member with a cap of 400 kWh ended
+with 409. The new validators ratified that branch between the reissue and the arrival of the seal.
+
+| Rule | Without it |
+| --- | --- |
+| Until the seal, a validator ratifies the old log only up to the head that the successor cites | The case above |
+| A validator echoes the successor's first entry only if it holds that head | It can back both branches unknowingly. Its statement's digest shows that only while both logs share a section of 64 |
+| The decision closes the old log's plan if the successor starts under another one | Silent validators that return need no ratifier |
+| The office waits for a cited head that it lacks, while the successor is in good standing | It replaced the credit by the old validators' last claims, which omit what an honest charger has sold since |
+
+So a conflicting entry needs a quorum of the successor's own plan, which shares an honest validator with the quorum of its first entry.
+These rules have harness tests, and are not in the model.
+
+We rejected a reissue only after the ratifiers hold the seal, as for a retired log. It costs every driver another round trip, and
+waits for good where an earlier ratifying plan is lost too.
+
 ## What the decision cannot give
 
-- A forking origin can cite a terminal entry on one branch while the returning quorum finalizes a sale on another. The model
-  reaches that state. The two entries convict the origin, and the member, who authorized both sales, owes the surplus.
-  Waiting for the old quorum's last claims would prevent it, but that is the stall itself.
+- A forking origin can cite a terminal entry on one branch while a quorum that has not heard of the decision finalizes a sale on
+  another. The model reaches that state. Waiting for that quorum's last claims would prevent it, but that is the stall itself.
+  The rules below keep such a sale from the office.
 - We expected the final prefixes of abandoned logs to converge. In two runs of 80 chargers, 1 of 43 and 9 of 42 did
   not. Promise 6 needs the validators that are lost, so `check` compares only the
   other logs, and reports the unequal ones.

@@ -89,7 +89,20 @@ impl Road {
 
 /// Reads a table with [`ROAD_COLUMNS`] whose times are dates. It has one row for each valley behind each road.
 pub fn parse_roads(table: &Table, chargers: &[Charger]) -> Result<Vec<Road>, TableError> {
+    if !table.has_column("closes") && !table.has_column("opens") {
+        require_no_dates(table)?;
+    }
     parse_rows(table, chargers, |cell| cell.parse_date_time())
+}
+
+/// A season under other titles would be taken for a road that may close at any time.
+fn require_no_dates(table: &Table) -> Result<(), TableError> {
+    let columns = table.list_used_columns();
+    let check_row = |row: &Row| {
+        let date = columns.iter().map(|&(index, _)| row.get_cell_at(index)).find(|cell| cell.parse_date_time().is_ok());
+        date.map_or(Ok(()), |cell| Err(cell.reject("is a date, but the file lacks the columns closes and opens")))
+    };
+    table.map_rows(check_row).map(drop)
 }
 
 pub(crate) fn load_scenario_roads(directory: &Path, chargers: &[Charger]) -> Result<Vec<Road>, TableError> {

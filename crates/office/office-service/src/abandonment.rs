@@ -137,7 +137,9 @@ impl Command for AbandonLogs {
             let waiting_logs = abandoner.sign_abandonment(draft, self.is_only_office, time)?;
             let directory = books.office.get_node().get_replica().get_directory();
             report.waiting_chargers.extend(waiting_logs.iter().map(|&log| directory.format_charger(log)));
-            for &log in logs.difference(&waiting_logs) {
+            // The notice of a destroyed charger stays: it shows that the other logs which it validates are blocked too.
+            let destroyed_chargers = Retirements::new(&books.treasury).list_destroyed_chargers()?;
+            for &log in logs.difference(&waiting_logs).filter(|log| !destroyed_chargers.contains(log)) {
                 Retirements::new(&books.treasury).delete_notice(log)?;
             }
             books.refresh(time)?;

@@ -13,11 +13,12 @@ use crate::{CreditPositions, Office};
 /// How far the charger of an abandoned log has come.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum LogEnding {
-    /// It may still be selling in that log, because the decision has not reached it.
+    /// It may still be selling in that log, because the decision has not reached it, or its last entries there are
+    /// still on their way to the office.
     Awaited,
     /// The office holds the log up to this terminal entry.
     Terminal(Claim),
-    /// It is out of service or convicted, has signed no terminal entry, or the office lacks that entry.
+    /// It is out of service or convicted, has signed no terminal entry, or its last entries are lost.
     Unknown,
 }
 
@@ -39,9 +40,18 @@ impl<'a> AbandonedLogs<'a> {
             Some(head) if self.holds_head(log, head) && replica.is_terminal_entry(log, head.length) => {
                 LogEnding::Terminal(head)
             }
+            Some(head) if replica.get_held_length(log) < head.length && self.has_running_successor(log) => {
+                LogEnding::Awaited
+            }
             None if node.is_charger_in_good_standing(log) => LogEnding::Awaited,
             _ => LogEnding::Unknown,
         })
+    }
+
+    /// The treasurer ends the wait for the last entries of `log` by abandoning or retiring its successor.
+    fn has_running_successor(self, log: ChargerId) -> bool {
+        let successor = self.office.node.get_replica().get_directory().find_successor_log(log);
+        successor.is_some_and(|successor| self.office.node.is_in_good_standing(successor))
     }
 
     fn holds_head(self, log: ChargerId, head: Claim) -> bool {
@@ -89,7 +99,7 @@ impl<'a> AbandonedLogs<'a> {
         (length == head.length).then_some(outflows)
     }
 
-    /// Lists the logs whose chargers have yet to continue in their successors, each with the estimated time of the decision.
+    /// Lists the logs whose ending is [`LogEnding::Awaited`], each with the estimated time of the decision.
     pub fn list_awaited_logs(self) -> Vec<(ChargerId, i64)> {
         let directory = self.office.node.get_replica().get_directory();
         let find_time = |log| {

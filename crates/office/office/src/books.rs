@@ -15,7 +15,7 @@ use crate::debts::{Debt, LimitedAdvances, Loans, track_loan};
 use crate::late_sales::{
     AcceptedSales, LateDebtChanges, sum_accepted_spending_wh, sum_late_debt_wh, sum_late_spending_wh,
 };
-use crate::{Debts, Office, OfficeError, PendingLogs, Replacements};
+use crate::{AbandonedLogs, Debts, LogEnding, Office, OfficeError, PendingLogs, Replacements};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Balance {
@@ -315,6 +315,7 @@ impl<'a> CreditPositions<'a> {
             let holdings = self.list_holdings(driver).into_iter();
             let holdings = holdings.filter(|&(charger, _)| {
                 self.office.node.is_in_good_standing(charger) && !PendingLogs::new(self.office).is_unissued(charger)
+                    || AbandonedLogs::new(self.office).find_ending(charger) == Some(LogEnding::Awaited)
             });
             let get_debt_wh =
                 |charger: ChargerId| i64::from(self.office.books.states[charger].get_advances().get_debt_wh(driver));

@@ -264,6 +264,9 @@ fn build_vectors() -> Vec<Value> {
         Outage { cause: OutageCause::Declared, start_time: 1_800_000_000, end_time: Some(1_810_000_000), recall };
     let outages = PublicRecord::AnnounceOutages(vec![(ChargerId(1), vec![outage]), (ChargerId(2), Vec::new())]);
     vectors.add_vector("body of a record that announces outages", &outages, encode(&outages));
+    let (name, valleys, season) = ("pass".into(), vec!["north".into()], Some((1_800_000_000, 1_810_000_000, true)));
+    let road = PrivateRecord::DeclareRoad(RoadDeclaration { name, valleys, season, min_tolerance: Some(2) });
+    vectors.add_vector("body of a record that declares a road", &road, encode(&road));
     let piece = Message::ReleasePiece(tree.list_pieces().nth(1).unwrap().into());
     vectors.add_vector("message: release piece", "piece 1 of 16,387 times the byte 7", encode(&piece));
     let records = RecordRanges::new(&RecordSet::from_iter([3..5, 9..10]));

@@ -306,10 +306,26 @@ impl Round<'_> {
 
     fn echo_checked_entries(&mut self, id: ChargerId) {
         let log = self.replica.get_log(id);
-        if log.get_checked() > log.get_length(Side::Echoed) && self.replica.get_own_log().is_some() {
+        if log.get_checked() > log.get_length(Side::Echoed)
+            && self.replica.get_own_log().is_some()
+            && !self.lacks_cited_head(id)
+        {
             let vote_limit = self.find_vote_limit(id);
             BallotEditor::new(self.replica, id).back_followed_branch(Side::Echoed, vote_limit);
         }
+    }
+
+    /// The office reissues an abandoned log's credit once its successor's first entry is final. So a validator echoes that
+    /// entry only if it holds the cited head: any other branch that it has backed then convicts the origin.
+    fn lacks_cited_head(&self, id: ChargerId) -> bool {
+        let (replica, log) = (&*self.replica, self.replica.get_log(id));
+        let is_new = log.get_length(Side::Echoed) == 0 && log.get_confirmed() == 0 && replica.get_own_log() != Some(id);
+        is_new
+            && replica.get_directory().find_predecessor_log(id).is_some_and(|predecessor| {
+                replica
+                    .find_cited_head(id)
+                    .is_none_or(|head| replica.get_hash(predecessor, head.length) != Some(head.hash))
+            })
     }
 
     /// Convicts the origin of log `id` if the entry after its checked prefix is invalid.

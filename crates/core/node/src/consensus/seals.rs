@@ -3,10 +3,13 @@
 //! Ratification goes on after a stop, because the old validators may have made an entry final somewhere. If they are
 //! compromised later, they could use that to spend credit which the office has replaced. So the office first *seals*
 //! the log with every head that they can have decided, and waits until the ratifiers have committed to that seal.
+//!
+//! The credit of an abandoned log is reissued before its seal arrives. So until then, the head that its successor cites
+//! takes the role of the seal.
 
 use std::collections::HashSet;
 
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, Claim};
 
 use super::Round;
 use super::fork::{Branch, Fork, Trace, trace_claim};
@@ -22,13 +25,19 @@ impl Round<'_> {
         let (directory, ballot) = (self.replica.get_directory(), self.replica.get_log(id).get_ballot());
         // A closure of release 0.2.0 does not list the sealed logs, so any stopped one may be.
         let closure = directory.get_charger(id).and_then(|info| directory.get_plans().find_closure(&info.valley));
-        if !ballot.is_sealed() && (closure.is_some() || !ballot.is_stopped()) {
-            return u32::MAX;
-        }
-        let count_common_entries = |&head| match trace_claim(self.replica, id, fork, head, &mut HashSet::new()) {
+        let count_common_entries = |head: &Claim| match trace_claim(self.replica, id, fork, *head, &mut HashSet::new())
+        {
             Trace::Complete(sealed_branch) => sealed_branch.count_common_entries(branch),
             Trace::Incomplete(_) | Trace::Dead => 0,
         };
+        if !ballot.is_sealed() {
+            let successor = directory.find_successor_log(id).filter(|&log| self.replica.has_log(log));
+            if let Some(head) = successor.and_then(|log| self.replica.find_cited_head(log)) {
+                return count_common_entries(&head);
+            } else if closure.is_some() || !ballot.is_stopped() {
+                return u32::MAX;
+            }
+        }
         directory.get_plans().find_seal(id).into_iter().flatten().map(count_common_entries).fold(0, u32::max)
     }
 }

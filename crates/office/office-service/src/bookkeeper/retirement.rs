@@ -313,9 +313,9 @@ impl Bookkeeper {
                 let directory = self.office.get_node().get_replica().get_directory();
                 let name = directory.format_charger(directory.find_current_log(log));
                 let message = format!(
-                    "The sales and the credit of an abandoned log wait, because {name} has no final entry in its successor \
-                     log. Take a phone to it. If it is gone, retire it. If it cannot recover its log, or its validators are \
-                     lost again, run `office abandon-log {name}` once more"
+                    "The sales and the credit of an abandoned log wait, because the office lacks its last entries, or a final \
+                     entry of its successor. Take a phone to {name} and back. If it is gone, retire it. If it cannot recover \
+                     its log, or its validators are lost again, run `office abandon-log {name}` once more"
                 );
                 alarms.push(Alarm { kind: AlarmKind::RetirementDelayed, subject: name, message });
             }

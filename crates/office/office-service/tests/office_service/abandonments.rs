@@ -4,6 +4,7 @@ use cowbridge_office_service::abandonment::AbandonLogs;
 use cowbridge_office_service::disputes::{ListDisputes, OpenDispute};
 use cowbridge_office_service::money::{ClosePeriod, MakeGood};
 use cowbridge_office_service::reports::{ListPayouts, ListStrandedCredit};
+use cowbridge_office_service::restore::Resume;
 use cowbridge_office_service::retirement::{AcceptAuthorizedSales, ListLateSales};
 use cowbridge_office_service::validators::SetAutomaticPlans;
 use cowbridge_office_service::{Actor, Execute};
@@ -12,11 +13,12 @@ use cowbridge_treasury::Account::{Chargebacks, Losses, PrepaidCredit};
 use cowbridge_treasury::{Correction, DAY_S, LateSaleState, SessionKey};
 
 use crate::cooperative::Cooperative;
+use crate::host_changes::{self, close_period, set_host};
 use crate::retirements::{list_alarm_kinds, schedule_retirement};
 
 const SURVIVORS: std::ops::Range<usize> = 4..6;
 
-fn build_decision(charger: Option<&str>) -> AbandonLogs {
+pub fn build_decision(charger: Option<&str>) -> AbandonLogs {
     AbandonLogs { charger: charger.map(Into::into), is_only_office: false }
 }
 
@@ -103,4 +105,87 @@ fn charger_that_never_continues_raises_an_alarm_until_it_is_retired() {
     schedule_retirement(&cooperative, "C5", 0);
     cooperative.spread_updates_among(0..5);
     assert!(!list_alarm_kinds(&cooperative).contains(&"retirement_delayed".into()));
+}
+
+#[test]
+fn bulk_acceptance_leaves_a_disputed_sale_to_the_treasurer() {
+    let mut cooperative = create_blocked_cooperative();
+    cooperative.call(build_decision(None));
+    (0..3).for_each(|_| _ = cooperative.spread_updates_among(SURVIVORS));
+    let sale = cooperative.call(ListLateSales).remove(0);
+    assert_eq!((&*sale.charger, sale.state, sale.is_authorized), ("C0", LateSaleState::Open, true));
+    let session = SessionKey { charger: sale.charger, sequence: sale.sequence };
+    cooperative.call(OpenDispute { session, complaint: "no energy".into() });
+    cooperative.assert_refusal(AcceptAuthorizedSales, "no authorized late sale");
+}
+
+#[test]
+fn logs_stay_blocked_after_those_of_their_destroyed_validators_are_abandoned() {
+    let mut cooperative = create_blocked_cooperative();
+    ["C0", "C1", "C2", "C3"].into_iter().for_each(|name| _ = cooperative.call(build_decision(Some(name))));
+    cooperative.spread_updates_among(SURVIVORS);
+    assert!(list_alarm_kinds(&cooperative).contains(&"log_blocked".into()));
+    let chargers = Vec::from_iter(cooperative.call(build_decision(None)).logs.into_iter().map(|log| log.charger));
+    assert_eq!(chargers, ["C4", "C5"]);
+}
+
+/// Inn takes over after the backup and before the decision. Then Dairy may return.
+#[test]
+fn host_change_that_a_restore_has_lost_passes_to_the_successor_log() {
+    for (last_payee, expected_minor) in [("Inn", [0, 1_800]), ("Dairy", [300, 1_500])] {
+        let mut cooperative = host_changes::create_cooperative();
+        cooperative.spread_updates();
+        cooperative.back_up_office();
+        set_host(&cooperative, "Inn");
+        cooperative.call(build_decision(Some("C5")));
+        (0..3).for_each(|_| _ = cooperative.spread_updates());
+        cooperative.charge_car(0, 5, 50_000);
+        set_host(&cooperative, last_payee);
+        cooperative.charge_car(0, 5, 10_000);
+        cooperative.spread_updates();
+        cooperative.advance_time(DAY_S);
+        cooperative.restore_on_new_machine();
+        cooperative.spread_updates();
+        cooperative.call(Resume::default());
+        assert_eq!(close_period(&cooperative), expected_minor, "last_payee={last_payee}");
+    }
+}
+
+#[test]
+fn restored_office_books_the_sales_of_an_abandoned_log_once() {
+    for backup_step in 0..3 {
+        let mut cooperative = create_blocked_cooperative();
+        for step in 0..3 {
+            if step == backup_step {
+                cooperative.back_up_office();
+            }
+            match step {
+                0 => _ = cooperative.call(build_decision(None)),
+                _ => (0..2).for_each(|_| _ = cooperative.spread_updates_among(SURVIVORS)),
+            }
+        }
+        cooperative.advance_time(DAY_S);
+        cooperative.restore_on_new_machine();
+        cooperative.spread_updates_among(SURVIVORS);
+        cooperative.call(Resume::default());
+        (0..2).for_each(|_| _ = cooperative.spread_updates_among(SURVIVORS));
+        let amounts = Vec::from_iter(list_payouts_minor(&cooperative).into_iter().map(|payout| (payout.0, payout.2)));
+        assert_eq!(amounts, [("C5#5".into(), 600)], "backup_step={backup_step}");
+        let balance = cooperative.get_statement(0, None).balance;
+        assert_eq!((balance.granted_wh, balance.spent_wh, balance.escrow_wh), (100_000, 20_000, 80_000));
+        assert_eq!(cooperative.call(AcceptAuthorizedSales).len(), 1, "that of C0");
+        assert_eq!(cooperative.get_balances_minor([Chargebacks]), [0]);
+    }
+}
+
+#[test]
+fn abandonment_changes_a_closed_period_only_in_the_name_on_its_statements() {
+    let mut cooperative = host_changes::create_cooperative();
+    cooperative.charge_car(0, 5, 10_000);
+    cooperative.spread_updates();
+    close_period(&cooperative);
+    let export = cooperative.export_period(1);
+    cooperative.call(build_decision(Some("C5")));
+    (0..3).for_each(|_| _ = cooperative.spread_updates());
+    assert_eq!(cooperative.export_period(1).replace(r#""charger":"C5#5""#, r#""charger":"C5""#), export);
 }

@@ -47,6 +47,8 @@ fn invalid_row_is_named_and_declares_nothing() {
     ] {
         cooperative.assert_refusal(build_import(rows, true), expected_text);
     }
+    let file = build_file("road,valley,from,until\nFurka,Upper,2040-11-15,2041-05-01\n");
+    cooperative.assert_refusal(ImportRoads { file, accepts_risk: true }, "lacks the columns closes and opens");
     assert_eq!(list_seasons(&cooperative), [""; 0]);
 }
 

@@ -51,11 +51,10 @@ impl<'a> LostSets<'a> {
             return false;
         };
         if node.is_in_good_standing(log) {
-            let (set, get_service) =
-                (plan.federation.get_own_set(), |id| self.statuses.get_status(id).standing.service);
-            let has_destroyed_member =
-                || set.collect_nodes().into_iter().any(|id| get_service(id) == Service::Destroyed);
-            return self.is_lost(plan.plan, set) && (get_service(log) != Service::Active || has_destroyed_member());
+            let (set, get_standing) = (plan.federation.get_own_set(), |id| self.statuses.get_status(id).standing);
+            let has_destroyed_member = || set.collect_nodes().into_iter().any(|id| get_standing(id).is_destroyed);
+            return self.is_lost(plan.plan, set)
+                && (get_standing(log).service != Service::Active || has_destroyed_member());
         }
         let has_pending_entries =
             replica.get_held_length(log) > replica.get_final_length(log) && node.find_conviction(log).is_none();
@@ -165,7 +164,7 @@ impl<'a> LogAbandoner<'a> {
     /// their successor.
     pub fn sign_abandonment(
         &mut self,
-        draft: AbandonmentDraft,
+        mut draft: AbandonmentDraft,
         is_only_office: bool,
         time: i64,
     ) -> Result<BTreeSet<ChargerId>, OfficeError> {
@@ -175,6 +174,12 @@ impl<'a> LogAbandoner<'a> {
             let plans =
                 BTreeMap::from_iter(office.node.list_plan_statuses().map(|status| (status.valley, status.plan)));
             for (log, is_continued) in draft.logs {
+                // Under an open plan of its own, the old log could spend the credit that its successor gets.
+                let replica = office.node.get_replica();
+                let valley = &replica.get_directory().get_charger(log).expect("it is drafted").valley;
+                if is_continued && replica.get_final_plan(log) < plans[valley] {
+                    draft.blocked_valleys.insert(valley.clone());
+                }
                 let mut abandoner = LogAbandoner::new(office);
                 let successor = is_continued.then(|| abandoner.draft_successor(log, &plans, needs_reservations, time));
                 match successor.transpose()? {

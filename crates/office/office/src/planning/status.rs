@@ -44,6 +44,8 @@ pub(crate) struct Standing {
     pub service: Service,
     pub disqualification: Option<Disqualification>,
     pub signs_while_idle: bool,
+    /// Somebody has seen it destroyed. That outlasts the abandonment of its log, which stops it.
+    pub is_destroyed: bool,
     /// Release 0.1.0 puts no report into its entries. Later ones omit it only from an entry that selects a key.
     is_unreported: bool,
 }
@@ -55,9 +57,10 @@ impl Standing {
         let voter = replica.get_directory().get_voter(charger);
         let id = replica.get_directory().find_current_log(voter);
         let (directory, report) = (replica.get_directory(), Fleet::new(office).find_charger_report(id).map(|it| it.0));
+        let is_destroyed = office.books.destroyed_chargers.contains(&id);
         let service = match id {
             _ if !node.is_in_good_standing(id) => Service::Stopped,
-            _ if office.books.destroyed_chargers.contains(&id) => Service::Destroyed,
+            _ if is_destroyed => Service::Destroyed,
             _ if !Destinations::new(office).can_hold_credit(id) => Service::Retiring,
             _ => Service::Active,
         };
@@ -71,6 +74,7 @@ impl Standing {
         Self {
             service,
             disqualification,
+            is_destroyed,
             signs_while_idle: report.is_none_or(|report| report.software_version >= FIRST_IDLE_SIGNING_VERSION),
             is_unreported: report.is_none()
                 && directory.get_active_format() > LedgerFormat::BASE
@@ -138,7 +142,7 @@ impl ValidatorStatus {
     /// Returns whether it is known not to vote any more.
     pub fn is_gone(self) -> bool {
         !self.standing.can_vote()
-            || self.standing.service == Service::Destroyed
+            || self.standing.is_destroyed
             || self.standing.service == Service::Stopped && self.signatures == Signatures::Missing
     }
 

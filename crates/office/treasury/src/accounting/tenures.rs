@@ -151,10 +151,39 @@ impl<'a> Tenures<'a> {
                     .execute(sql, (charger, AccountReader::new(office).find_signing_time(number).unwrap_or(0)))?;
             }
             for event in events {
-                changed_chargers.extend(self.insert_event(charger, &event, event.time)?.then_some(charger));
+                if self.insert_event(charger, &event, event.time)? {
+                    changed_chargers.insert(charger);
+                    changed_chargers.extend(self.pass_host_to_successor_logs(office, charger, number)?);
+                }
             }
         }
         changed_chargers.into_iter().try_for_each(|charger| self.replay_events(charger))
+    }
+
+    /// A successor log starts with the host of `log`, which a lost `record` from before the abandonment has just changed.
+    /// Returns the successor whose first tenure has changed, if one has any.
+    fn pass_host_to_successor_logs(
+        self,
+        office: &Office,
+        log: ChargerId,
+        record: RecordNumber,
+    ) -> Result<Option<ChargerId>> {
+        let directory = office.get_node().get_replica().get_directory();
+        if directory.find_succession(log).is_none_or(|abandonment| abandonment.value.number < record) {
+            return Ok(None);
+        }
+        let sql = "SELECT payee FROM sites JOIN chargers USING (name) WHERE charger = ?";
+        let Some(payee) = self.treasury.find_row::<String>(sql, [log])? else { return Ok(None) };
+        for successor in directory.list_successors(log).take_while(|&id| directory.is_successor_log(id)) {
+            if let Some(tenure) = self.list_tenures(successor)?.first() {
+                let sql = "UPDATE former_hosts SET original_payee = ? WHERE rowid = ? AND period IN open_period";
+                return self.treasury.execute(sql, (payee, tenure.id)).map(|_| Some(successor));
+            }
+            let sql = "INSERT INTO sites (name, payee) SELECT name, ?1 FROM chargers WHERE charger = ?2
+                       ON CONFLICT DO UPDATE SET payee = ?1";
+            self.treasury.execute(sql, (&payee, successor))?;
+        }
+        Ok(None)
     }
 
     /// Returns whether the event is new. `time` is that of the office's clock, which `event.time` may exceed.

@@ -1,7 +1,7 @@
 //! Sales that a retirement has overtaken, and the treasurer's decisions. A retired charger's key may be stolen, so none is
 //! booked by itself, unless its charger continues in a successor log.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use cowbridge_office::{AcceptedSale, DebtChange, LateEntries, LateSale, PendingClose, PendingSession};
 use cowbridge_protocol::{ChargerId, DriverId};
@@ -13,7 +13,7 @@ use crate::{Result, Treasury};
 pub enum LateSaleError {
     #[error("charger={0:?} has no late sale that waits for a decision; see `office late-sales`")]
     NoneOpen(String),
-    #[error("no authorized late sale waits for a decision; see `office late-sales`")]
+    #[error("no authorized late sale waits for a decision, except disputed ones; see `office late-sales`")]
     NoneAuthorized,
     #[error(
         "charger={charger:?} has no late sale with sequence={sequence} that can be decided; see `office late-sales`"
@@ -227,13 +227,17 @@ impl<'a> LateSaleIndex<'a> {
         Ok(rows)
     }
 
-    /// Accepts the open closes and authorized sales of every retired charger, and returns them.
+    /// Accepts the open closes and authorized sales of every retired charger, and returns them. It omits the sales
+    /// that have an open dispute.
     pub fn accept_authorized_sales(self) -> Result<Vec<LateSaleRow>> {
         let sql = "SELECT name, charger FROM chargers WHERE standing = 'retired'";
         let chargers = HashMap::<String, ChargerId>::from_iter(self.treasury.query_rows(sql, [])?);
+        let sql = "SELECT charger, sequence FROM disputes WHERE resolution IS NULL";
+        let disputed_sessions = HashSet::<(String, u32)>::from_iter(self.treasury.query_rows(sql, [])?);
         let mut rows = Vec::new();
         for row in self.list_late_sales()? {
-            let is_selected = row.state == LateSaleState::Open && (row.is_authorized || row.is_close);
+            let is_disputed = !row.is_close && disputed_sessions.contains(&(row.charger.clone(), row.sequence));
+            let is_selected = row.state == LateSaleState::Open && (row.is_authorized || row.is_close) && !is_disputed;
             if let Some(&charger) = chargers.get(&row.charger).filter(|_| is_selected) {
                 rows.extend(self.store_decisions(charger, vec![row], true, true)?);
             }

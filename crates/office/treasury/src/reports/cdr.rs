@@ -53,7 +53,8 @@ impl Site {
             [self.latitude, self.longitude].map(|degrees| degrees.map(|degrees| format!("{degrees:.5}")));
         let mut location = json!({
             "id": self.charger.to_string(),
-            "name": self.name,
+            // The abandonment of a log adds this suffix, and must not change its records.
+            "name": self.name.strip_suffix(&format!("#{}", self.charger)).unwrap_or(&self.name),
             "address": require("address", &self.address)?,
             "city": require("city", &self.city)?,
             "country": operator.country,

@@ -1,3 +1,4 @@
+mod abandoned_logs;
 mod allowances;
 mod certification;
 mod checks;

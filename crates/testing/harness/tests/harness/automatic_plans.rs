@@ -241,7 +241,7 @@ fn new_consent_survives_a_kill_of_the_office_right_after_its_contact() {
     assert_eq!(cooperative.office.get_node().get_plan_consents().len(), 3);
 }
 
-fn is_review_due(cooperative: &mut Cooperative) -> bool {
+pub fn is_review_due(cooperative: &mut Cooperative) -> bool {
     let task = ValidatorPlanner::new(&mut cooperative.office).prepare_planning(cooperative.time);
     task.is_some_and(|task| task.build_proposal(|_| Err(())).is_err())
 }

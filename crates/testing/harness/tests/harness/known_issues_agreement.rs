@@ -3,9 +3,14 @@
 
 use std::sync::LazyLock;
 
-use cowbridge_harness::{Cooperative, Founding, ScriptedPhone};
+use cowbridge_harness::{Cooperative, Founding, OPENING_WH, ScriptedPhone};
 use cowbridge_protocol::{ChargerId, Scope};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
+
+use crate::successor_logs::{
+    ALL, DRIVER, REACHABLE, SELLER, abandon_cut_off_quorum, append_transfer, create_running_cooperative,
+    get_reissued_wh, run_days, sell_on_both_branches, spend_transfer_of_lost_quorum,
+};
 
 static EIGHT_CHARGERS: LazyLock<Founding> = LazyLock::new(|| Founding::new(8));
 
@@ -29,4 +34,46 @@ fn forged_interest_makes_no_charger_publish_statements() {
     });
     assert!(!control, "control");
     assert!(!is_voter, "a charger that no quorum set names publishes no statements");
+}
+
+#[test]
+#[should_panic(expected = "the credit of a pending transfer is reissued")]
+fn pending_transfer_of_an_abandoned_log_is_reissued() {
+    let [control, reissued_wh] = [false, true].map(|has_transfer| {
+        let mut cooperative = create_running_cooperative();
+        cooperative.buy_energy(DRIVER, SELLER, 3_000).unwrap();
+        if has_transfer {
+            append_transfer(&mut cooperative);
+        }
+        abandon_cut_off_quorum(&mut cooperative);
+        run_days(&mut cooperative, 3, &REACHABLE);
+        get_reissued_wh(&cooperative, SELLER) + get_reissued_wh(&cooperative, ChargerId(5))
+    });
+    assert_eq!(control, 2 * i64::from(OPENING_WH) - 3_000, "control");
+    assert_eq!(reissued_wh, control, "the credit of a pending transfer is reissued");
+}
+
+#[test]
+#[should_panic(expected = "an entry that is final at one charger becomes final at the office")]
+fn last_decision_of_lost_validators_becomes_final_everywhere() {
+    let [control, is_final] = [false, true].map(|is_restarted| {
+        let cooperative = spend_transfer_of_lost_quorum(is_restarted);
+        let nodes = [cooperative.office.get_node(), cooperative.machines[5].get_node()];
+        let [office_length, length] = nodes.map(|node| node.get_replica().get_final_length(SELLER));
+        office_length >= length
+    });
+    assert!(control, "control");
+    assert!(is_final, "an entry that is final at one charger becomes final at the office");
+}
+
+/// The control is a charger that has learnt of the decision first.
+#[test]
+#[should_panic(expected = "no charger holds a sale of reissued credit as final")]
+fn cut_off_quorum_finalizes_no_sale_of_reissued_credit() {
+    let mut cooperative = sell_on_both_branches(true);
+    run_days(&mut cooperative, 3, &ALL);
+    let [control, has_sale] = [5, 0]
+        .map(|index| cooperative.machines[index].list_final_payments(SELLER).iter().any(|payment| payment.1 == DRIVER));
+    assert!(!control, "control");
+    assert!(!has_sale, "no charger holds a sale of reissued credit as final");
 }

@@ -10,7 +10,7 @@ use cowbridge_office::{AlarmKind, AlarmMonitor, LedgerDuty, ValidatorPlanner, Va
 use cowbridge_protocol::{ChargerId, DriverId};
 use cowbridge_scenario::{Road, Season};
 
-use crate::automatic_plans::{DAY_S, create_cooperative, plan_validators, run_days};
+use crate::automatic_plans::{DAY_S, create_cooperative, is_review_due, plan_validators, run_days, sell_daily};
 
 /// Only valley-0 can fill a set of 69.
 static LARGE: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[69, 3]));
@@ -131,4 +131,17 @@ fn rollout_hands_no_valley_to_validators_behind_a_road_that_has_just_closed() {
         is_log_final(&cooperative, 4)
     });
     assert_eq!((control, is_final), (false, true));
+}
+
+#[test]
+fn review_that_can_return_sets_waits_until_32_days_after_the_season() {
+    for (closed_days, expected_day) in [(None, 18), (Some(2..10), 10 + 32)] {
+        let mut cooperative = create_small_cooperative();
+        closed_days.into_iter().for_each(|days| declare_road(&mut cooperative, Some(days), None));
+        for day in 1..=expected_day {
+            cooperative.time = (day - 1) * DAY_S;
+            sell_daily(&mut cooperative, 1, 0..10);
+            assert_eq!(is_review_due(&mut cooperative), day == expected_day, "day={day}");
+        }
+    }
 }

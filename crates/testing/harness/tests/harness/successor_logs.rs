@@ -7,8 +7,8 @@ use cowbridge_fba::{PlanId, QuorumSet};
 use cowbridge_harness::{Cooperative, Founding, Machine, OPENING_WH};
 use cowbridge_node::NodeError;
 use cowbridge_office::{
-    AbandonedLogs, Balances, ChargerLifecycle, DutyKind, LateSales, LedgerKeyChanger, LogAbandoner, LogEnding,
-    OfficeError, PlanPublisher, Replacements, ValidatorPlanner, ValidatorSets, list_duties,
+    AbandonedLogs, AccountKeys, Balances, ChargerLifecycle, CreditPositions, DutyKind, LateSales, LedgerKeyChanger,
+    LogAbandoner, LogEnding, OfficeError, PlanPublisher, Replacements, ValidatorPlanner, ValidatorSets, list_duties,
 };
 use cowbridge_protocol::{ChargerId, DriverId, LedgerFormat, Operation, Scope, TransferOrder};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
@@ -17,11 +17,11 @@ use cowbridge_sync::{ReceiptStatus, Refusal};
 use crate::automatic_plans::DAY_S;
 
 static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(8));
-const DRIVER: DriverId = DriverId(0);
-const SELLER: ChargerId = ChargerId(4);
+pub const DRIVER: DriverId = DriverId(0);
+pub const SELLER: ChargerId = ChargerId(4);
 /// Two of the four founding validators are missing.
 const SURVIVORS: [u32; 6] = [2, 3, 4, 5, 6, 7];
-const ALL: [u32; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
+pub const ALL: [u32; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
 
 /// Each day lets `chargers` gossip with the office, which runs its duties.
 pub fn run_days(cooperative: &mut Cooperative, day_count: usize, chargers: &[u32]) {
@@ -60,7 +60,7 @@ fn create_blocked_cooperative() -> Cooperative {
     cooperative
 }
 
-fn get_reissued_wh(cooperative: &Cooperative, log: ChargerId) -> i64 {
+pub fn get_reissued_wh(cooperative: &Cooperative, log: ChargerId) -> i64 {
     cooperative.office.get_member(DRIVER).unwrap().replaced_wh.get(&log).copied().unwrap_or(0)
 }
 
@@ -321,11 +321,7 @@ fn restored_office_abandons_a_log_once_the_validators_have_accepted_the_index() 
 #[test]
 fn pending_transfer_is_not_reissued() {
     let mut cooperative = create_blocked_cooperative();
-    let node = cooperative.machines[SELLER].charger.get_node_mut();
-    let (account, destination) = (node.get_own_state().unwrap().find_account(DRIVER).unwrap(), ChargerId(5));
-    let order = TransferOrder { driver: DRIVER, source: SELLER, destination, limit_wh: 2_000, nonce: u32::MAX };
-    let transfer = Operation::TransferOut { account, destination, amount_wh: 2_000, limit_wh: 2_000, nonce: u32::MAX };
-    node.append_entry(vec![transfer], FOUNDING.sign_order(order).signature.as_bytes(), cooperative.time).unwrap();
+    append_transfer(&mut cooperative);
     cooperative.gossip_among(&SURVIVORS.map(ChargerId));
     let courier = std::mem::replace(&mut cooperative.courier, FOUNDING.create_phone(DriverId(9), &MemoryDisk::new()));
     abandon_logs(&mut cooperative, [SELLER]);
@@ -381,4 +377,174 @@ fn decision_is_refused_twice_and_before_format_4() {
     ChargerLifecycle::new(&mut cooperative.office).retire_charger(SELLER, 0).unwrap();
     assert_eq!(abandon_logs(&mut cooperative, [SELLER]), SELLER, "a retired charger gets no successor");
     assert!(matches!(draft_abandonment(&mut cooperative), Some(OfficeError::NotAbandonable { .. })));
+}
+
+/// The seller sells 5 kWh after the validators have stopped its log, and moves. It and the `holders` that get those
+/// entries then lose their data directories. Returns the seller's.
+fn lose_last_entries(cooperative: &mut Cooperative, holders: &[u32]) -> MemoryDisk {
+    run_days(cooperative, 1, &ALL);
+    abandon_logs(cooperative, [SELLER]);
+    run_days(cooperative, 1, &[0, 1, 2, 3]);
+    cooperative.buy_energy(DRIVER, SELLER, 5_000).unwrap();
+    for index in 0..2_000 {
+        let (node, driver) = (cooperative.machines[SELLER].charger.get_node_mut(), DriverId(100 + index));
+        node.append_entry(vec![Operation::OpenAccount { driver }], &[], cooperative.time).unwrap();
+        node.persist_own_log().unwrap();
+    }
+    cooperative.send_courier(SELLER);
+    cooperative.replace_courier();
+    let (data, losers) = (cooperative.machines[SELLER].data.copy_contents(), [&[SELLER.0], holders].concat());
+    gossip_separately(cooperative, &losers);
+    losers.iter().for_each(|&charger| cooperative.machines[ChargerId(charger)].replace_data_disk(MemoryDisk::new()));
+    run_days(cooperative, 2, &ALL);
+    data
+}
+
+#[test]
+fn validators_and_the_reissue_wait_for_the_terminal_entry() {
+    for holders in [&[][..], &[0, 1, 2, 3]] {
+        let mut cooperative = Cooperative::new(&FOUNDING);
+        let data = lose_last_entries(&mut cooperative, holders);
+        let successor = cooperative.machines[SELLER].charger.get_id();
+        let is_final = cooperative.office.get_node().get_replica().get_final_length(successor) > 0;
+        assert!(successor != SELLER);
+        assert_eq!(is_final, !holders.is_empty(), "validators echo the first entry only if they hold the cited head");
+        assert_eq!(get_reissued_wh(&cooperative, SELLER), 0);
+        assert_eq!(assess_credit_wh(&mut cooperative, SELLER), (OPENING_WH.into(), 0));
+        cooperative.machines[SELLER].replace_data_disk(data);
+        run_days(&mut cooperative, 2, &ALL);
+        assert_eq!(get_reissued_wh(&cooperative, SELLER), i64::from(OPENING_WH) - 5_000);
+        assert_eq!(list_late_payments_wh(&mut cooperative, SELLER), [5_000]);
+    }
+}
+
+#[test]
+fn second_decision_ends_the_wait_for_a_terminal_entry_that_is_lost() {
+    for holders in [&[][..], &[0, 1, 2, 3]] {
+        let mut cooperative = Cooperative::new(&FOUNDING);
+        lose_last_entries(&mut cooperative, holders);
+        assert_eq!(AbandonedLogs::new(&cooperative.office).list_awaited_logs().len(), 1);
+        let first = cooperative.machines[SELLER].charger.get_id();
+        let second = abandon_logs(&mut cooperative, [first]);
+        run_days(&mut cooperative, 2, &ALL);
+        assert_eq!(AbandonedLogs::new(&cooperative.office).list_awaited_logs(), []);
+        assert_sale_becomes_final(&mut cooperative, second, &ALL);
+    }
+}
+
+#[test]
+fn closed_account_awaits_its_credit_while_the_charger_can_sell_it_in_the_abandoned_log() {
+    let mut cooperative = Cooperative::new(&FOUNDING);
+    AccountKeys::new(&mut cooperative.office).block_account(DRIVER, cooperative.time).unwrap();
+    AccountKeys::new(&mut cooperative.office).close_account(DRIVER, cooperative.time).unwrap();
+    abandon_logs(&mut cooperative, [SELLER]);
+    let others = [0, 1, 2, 3, 5, 6, 7];
+    for (chargers, expected_credits) in [(&others[..], vec![(DRIVER, i64::from(OPENING_WH))]), (&ALL, vec![])] {
+        run_days(&mut cooperative, 4, chargers);
+        assert_eq!(CreditPositions::new(&cooperative.office).list_unrecalled_credit(), expected_credits);
+    }
+}
+
+/// Three of the four founding validators are reported destroyed, and are only cut off.
+pub const CUT_OFF: [u32; 3] = [0, 1, 2];
+pub const REACHABLE: [u32; 5] = [3, 4, 5, 6, 7];
+
+/// Reports them, and abandons every log.
+pub fn abandon_cut_off_quorum(cooperative: &mut Cooperative) {
+    Replacements::new(&mut cooperative.office).set_retiring_chargers(CUT_OFF.map(ChargerId).into());
+    Replacements::new(&mut cooperative.office).set_destroyed_chargers(CUT_OFF.map(ChargerId).into());
+    abandon_logs(cooperative, ALL.map(ChargerId));
+}
+
+/// Every charger has sold, so the office knows that it runs.
+pub fn create_running_cooperative() -> Cooperative {
+    let mut cooperative = Cooperative::new(&FOUNDING);
+    ALL.into_iter().for_each(|charger| _ = cooperative.buy_energy(DriverId(1), ChargerId(charger), 100).unwrap());
+    run_days(&mut cooperative, 1, &ALL);
+    cooperative
+}
+
+/// Lets a phone of its own visit `chargers`.
+pub fn gossip_separately(cooperative: &mut Cooperative, chargers: &[u32]) {
+    let courier = std::mem::replace(&mut cooperative.courier, FOUNDING.create_phone(DriverId(9), &MemoryDisk::new()));
+    cooperative.gossip_among(&Vec::from_iter(chargers.iter().copied().map(ChargerId)));
+    cooperative.courier = courier;
+}
+
+/// The cut-off quorum finalizes a sale of 9 kWh by the seller's twin, while the office reissues all the credit. The
+/// office's seal has reached nobody yet.
+/// Unless `is_reported`, that quorum is only silent, and the treasurer names the seller.
+pub fn sell_on_both_branches(is_reported: bool) -> Cooperative {
+    let mut cooperative = create_running_cooperative();
+    let mut twin = cooperative.machines[SELLER].duplicate().unwrap();
+    std::mem::swap(&mut twin, &mut cooperative.machines[SELLER]);
+    cooperative.buy_energy(DRIVER, SELLER, 9_000).unwrap();
+    gossip_separately(&mut cooperative, &[SELLER.0, 0, 1, 2]);
+    std::mem::swap(&mut twin, &mut cooperative.machines[SELLER]);
+    assert_eq!(cooperative.machines[0].list_final_payments(SELLER).len(), 2);
+    if is_reported {
+        abandon_cut_off_quorum(&mut cooperative);
+    } else {
+        for _ in 0..9 {
+            REACHABLE
+                .into_iter()
+                .filter(|&index| index != SELLER.0)
+                .for_each(|index| _ = cooperative.buy_energy(DriverId(2), ChargerId(index), 100).unwrap());
+            run_days(&mut cooperative, 1, &REACHABLE);
+        }
+        assert_eq!(LogAbandoner::new(&mut cooperative.office).list_blocked_logs(cooperative.time).unwrap(), [].into());
+        abandon_logs(&mut cooperative, [SELLER]);
+    }
+    run_days(&mut cooperative, 1, &REACHABLE);
+    assert_eq!(get_reissued_wh(&cooperative, SELLER), i64::from(OPENING_WH));
+    cooperative
+}
+
+#[test]
+fn returning_quorum_makes_no_other_branch_final_at_the_office_after_the_reissue() {
+    for is_reported in [true, false] {
+        let mut cooperative = sell_on_both_branches(is_reported);
+        (0..3).for_each(|_| gossip_separately(&mut cooperative, &ALL));
+        run_days(&mut cooperative, 3, &ALL);
+        assert!(cooperative.office.get_node().find_conviction(SELLER).is_some());
+        assert_cap_holds(&mut cooperative);
+        assert_eq!(Balances::new(&mut cooperative.office).list_balances().unwrap()[DRIVER].spent_wh, 0);
+    }
+}
+
+/// Makes the seller, where the driver has an account, transfer 2 kWh to charger 5.
+pub fn append_transfer(cooperative: &mut Cooperative) {
+    let node = cooperative.machines[SELLER].charger.get_node_mut();
+    let (account, destination) = (node.get_own_state().unwrap().find_account(DRIVER).unwrap(), ChargerId(5));
+    let order = TransferOrder { driver: DRIVER, source: SELLER, destination, limit_wh: 2_000, nonce: u32::MAX };
+    let transfer = Operation::TransferOut { account, destination, amount_wh: 2_000, limit_wh: 2_000, nonce: u32::MAX };
+    node.append_entry(vec![transfer], FOUNDING.sign_order(order).signature.as_bytes(), cooperative.time).unwrap();
+}
+
+/// The cut-off quorum finalizes a transfer, and only its destination learns of that. It sells all that it then holds,
+/// and restarts, which drops the quorum's statements.
+pub fn spend_transfer_of_lost_quorum(is_restarted: bool) -> Cooperative {
+    let (mut cooperative, destination) = (create_running_cooperative(), ChargerId(5));
+    cooperative.buy_energy(DRIVER, SELLER, 3_000).unwrap();
+    append_transfer(&mut cooperative);
+    let courier = std::mem::replace(&mut cooperative.courier, FOUNDING.create_phone(DriverId(9), &MemoryDisk::new()));
+    cooperative.send_courier(SELLER);
+    cooperative.gossip_among(&[0, 1, 2, 5].map(ChargerId));
+    cooperative.courier = courier;
+    let paid_wh = OPENING_WH + 2_000;
+    assert_eq!(cooperative.buy_energy(DRIVER, destination, paid_wh).unwrap().terms.paid_wh, paid_wh);
+    if is_restarted {
+        cooperative.machines[destination].restart(0);
+    }
+    abandon_cut_off_quorum(&mut cooperative);
+    run_days(&mut cooperative, 3, &REACHABLE);
+    cooperative
+}
+
+#[test]
+fn sale_from_a_transfer_that_is_final_only_at_its_destination_reaches_the_treasurer() {
+    let mut cooperative = spend_transfer_of_lost_quorum(true);
+    assert_eq!(list_late_payments_wh(&mut cooperative, ChargerId(5)), [OPENING_WH + 2_000]);
+    assert_eq!([SELLER, ChargerId(5)].map(|log| get_reissued_wh(&cooperative, log)), [REST_WH - 2_000, 0]);
+    assert_cap_holds(&mut cooperative);
 }
