@@ -34,7 +34,7 @@ impl Node {
             let snapshot =
                 if is_applied { replica.find_base_snapshot(index) } else { replica.find_certified_snapshot(index) };
             if is_applied && (snapshot.is_some() || valley.logs.iter().any(|&log| replica.get_held_length(log) > 0)) {
-                record_end = record_end.min(snapshot.map_or(0, |snapshot| snapshot.scope.record_end));
+                record_end = record_end.min(replica.find_covered_record_end(index).unwrap_or(0));
                 applied_valleys.extend(snapshot.and(Some(index)));
             }
             let Some(snapshot) = snapshot.filter(|_| !self.must_keep_entries(index)) else { continue };

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use cowbridge_harness::{Cooperative, Machine, OPENING_WH, open_empty_office};
 use cowbridge_ledger::LogState;
 use cowbridge_node::{ARCHIVE_FILE, ValleyState};
-use cowbridge_office::{AlarmKind, Watermarks};
+use cowbridge_office::{AccountKeys, AlarmKind, Watermarks};
 use cowbridge_protocol::{
     BLOCK_LENGTH, BackupWatermark, ChargerId, DriverId, Operation, RECORD_CHAIN_LENGTH, RecordNumber,
 };
@@ -274,6 +274,29 @@ fn validator_fetches_a_pruned_grant_that_an_entry_cites_after_all() {
         node.append_entry(vec![Operation::Deposit { account, record: numbers[5] }], &[], cooperative.time).unwrap();
     catch_up(&mut cooperative, ChargerId(1));
     assert_eq!(get_replica(&cooperative, ChargerId(1)).get_final_claim(SELLER), Some(claim));
+}
+
+#[test]
+fn grant_and_revocation_that_arrive_in_a_gap_of_the_snapshot_are_not_pruned() {
+    let mut cooperative = create_history();
+    let first_number = cooperative.office.get_next_record_number();
+    grant_credit(&mut cooperative, DriverId(2), REMOTE, 500);
+    AccountKeys::new(&mut cooperative.office).block_account(DriverId(1), cooperative.time).unwrap();
+    let late_numbers = first_number..cooperative.office.get_next_record_number();
+    grant_credit(&mut cooperative, DriverId(0), REMOTE, 100);
+    let later_record = cooperative.office.read_signed_record(late_numbers.end).unwrap();
+    for id in RUNNING {
+        let node = cooperative.machines[id].charger.get_node_mut();
+        node.receive_record(later_record.clone(), cooperative.time).unwrap();
+        node.commit(cooperative.time).unwrap();
+    }
+    assert!(certify_snapshot(&mut cooperative, SELLER).scope.record_end > late_numbers.end);
+    publish_whole_watermark(&mut cooperative);
+    fill_archives(&mut cooperative);
+    assert!(apply_budget(&mut cooperative.machines[REMOTE], SMALL_BUDGET_BYTES, cooperative.time));
+    let replica = get_replica(&cooperative, REMOTE);
+    assert!(replica.read_record(DEAD_RECORD).is_none());
+    assert_eq!(late_numbers.filter_map(|number| replica.read_record(number)).count(), 2);
 }
 
 #[test]

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Record, SnapshotDescriptor, ValleyIndex};
+use cowbridge_protocol::{ChargerId, Record, RecordNumber, SnapshotDescriptor, ValleyIndex};
+use cowbridge_sync::RecordSet;
 
 use super::format::list_anchor_lengths;
 use crate::{Replica, ValleyState};
@@ -62,6 +63,15 @@ impl Replica {
             self.adopt_state(content.0, content.1);
         }
         Some(Installation::Log { id, final_length, has_new_start: matches!(change, LogChange::Restart(_)) })
+    }
+
+    /// Returns the number below which the base of `valley` covers every record that the node has. One that has arrived in a
+    /// gap of that base is not among its live records, and may still be live.
+    pub(crate) fn find_covered_record_end(&self, valley: ValleyIndex) -> Option<RecordNumber> {
+        let base = self.open_base(valley)?;
+        let covered = RecordSet::from_iter(base.header.covered_records.iter().filter(|run| !run.is_empty()).cloned());
+        let first_uncovered = self.records.collect_indexed_numbers().iter().find_map(|run| covered.gaps(run).next());
+        Some(first_uncovered.map_or(RecordNumber::MAX, |run| run.start).min(base.descriptor.scope.record_end))
     }
 
     /// Takes in the records of one `section` of the base of `valley` that the node lacks. After the last section, it
