@@ -84,7 +84,8 @@ forecast gained 0.4, and was left, since it was chosen on recorded traffic.
 ## A driver who stops going online
 
 The office returns the reserve by its own records, so that restarts and restores do not disturb the timeout. It is 14 days, because with contacts every other day at random, one gap in 30 exceeds 7 days. A timeout
-alone would take the reserve from a driver who is on holiday, just before a trip, and would need a record per idle driver every few days. So it applies only once the ledger shows a purchase.
+alone would take the reserve from a driver who is on holiday, just before a trip, and would need a record per idle driver every few days. So it applies only once the ledger shows a purchase, or if the reserve is most of the driver's credit. The first version lacked that exception: a driver with a small balance has all of it
+in the reserve, can buy nothing offline, and so never got it back.
 
 **Such a driver does lose for about a month.** In `sim` with 100 chargers, where every phone stops going online on day 28, the six fortnights are served 70 / 74 / 70 / 70 / 78 / 79%, against 73 / 73 / 74 / 75 / 78 / 79%
 without a reserve: 73.5% against 75.3% in all. That is the worst case, since no online phone is left to carry the returns. Credit that waits at the office cannot also be at a charger, so only a smaller reserve or a

@@ -19,6 +19,10 @@ The options were compared on paper; no variant was simulated. The durations are 
 **Traps.**
 
 - A silent charger gets no credit, so it might never sell, and so never end its silence. It repeats its report once it sees the record.
-- A top-up voids earlier recalls, so the office signs again. A recall that is never executed would take credit after the reopening, so the office withdraws it four days before the end.
+- A top-up voids earlier recalls, so the office signs again. A recall that is never executed would take credit after the reopening, so the office withdraws it four days before the end. At first it withdrew none of a wallet that keeps a reserve; it now spares only the recalls that the wallet has requested.
+- A station that restarts during one visit made its charger unavailable until the next visit had reached the office. The condition must now hold at all contacts for an hour.
+- Under a required reserve, the office returned no recalled credit. It now returns what exceeds the requirement.
+- A second successor log inherited each outage twice, and cancelled ones too. It now inherits from the newest record on any of the charger's logs.
+- A healthy charger can be silent by chance. The rule, applied to the contact times of `rural` 81 (300 chargers, 84 days) without any delay, gives 10 such silences, of 66 charger-days in all (0.3%).
 - If every charger is unavailable, as in a cooperative that closes for the winter, a top-up is placed as if none were.
 - Phones keep public records for good. Detected changes are therefore batched: at 18,000 chargers, once in 12 hours.

@@ -14,6 +14,8 @@ const MAX_VISITOR_COUNT: usize = 9;
 /// Fewer visitors are too weak a reason for a report, unless the clock is before the founding.
 const MIN_REPORTED_VISITOR_COUNT: usize = 3;
 const CLOCK_TOLERANCE_MINUTES: u32 = 15;
+/// A station that restarts or reconnects is offline for less. The report stands until the next visit, perhaps for days.
+const MIN_CONNECTOR_OUTAGE_S: u64 = 3_600;
 
 #[derive(Clone, Copy)]
 struct Visitor {
@@ -27,6 +29,8 @@ pub(crate) struct Health {
     visitors: VecDeque<Visitor>,
     station_fault_count: u32,
     lacks_working_connector: bool,
+    /// The first of the contacts in a row that have found no working connector.
+    connector_outage_time: Option<i64>,
     resources: ResourceMonitor,
 }
 
@@ -64,7 +68,7 @@ impl Charger {
         self.health.station_fault_count = count;
     }
 
-    /// The next contact includes this in the charger's report. The office then places no credit here.
+    /// The charger reports it once it has held at all contacts for an hour. The office then places no credit here.
     pub fn set_connector_outage(&mut self, lacks_working_connector: bool) {
         self.health.lacks_working_connector = lacks_working_connector;
     }
@@ -111,13 +115,24 @@ impl Charger {
         if estimate.unsigned_abs() > CLOCK_TOLERANCE_MINUTES { estimate } else { 0 }
     }
 
+    /// Returns whether a contact at `time` is to report that no connector works. A restart does not end that report.
+    fn confirm_connector_outage(&mut self, time: i64) -> bool {
+        let health = &mut self.health;
+        health.connector_outage_time =
+            health.lacks_working_connector.then(|| health.connector_outage_time.unwrap_or(time));
+        health.connector_outage_time.is_some_and(|start_time| {
+            time.abs_diff(start_time) >= MIN_CONNECTOR_OUTAGE_S
+                || self.find_last_report().is_some_and(|report| report.lacks_working_connector())
+        })
+    }
+
     fn update_report(&mut self, time: i64) {
         let (reported, estimate) = (self.get_reported_clock_offset(), self.estimate_clock_offset(time));
         let is_reliable = self.health.visitors.len() >= MIN_REPORTED_VISITOR_COUNT || self.bound_clock_offset(time) < 0;
         let has_changed = is_reliable && estimate.abs_diff(reported) > CLOCK_TOLERANCE_MINUTES;
         let Release { software_version, format } = self.node.get_replica().get_directory().get_release();
         let resources = self.measure_resources(time);
-        let has_flag = self.health.lacks_working_connector
+        let has_flag = self.confirm_connector_outage(time)
             && self.node.get_replica().get_directory().can_write_format(LedgerFormat::VERSION_4);
         self.node.set_report(ChargerReport {
             software_version,

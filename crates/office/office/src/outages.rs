@@ -57,16 +57,22 @@ impl<'a> ChargerOutages<'a> {
             .collect()
     }
 
-    /// Returns the declared outages of abandoned logs, for the successor logs that no record has named yet.
+    /// Returns the declared outages of abandoned logs, for the successor logs that no later record has named.
     fn list_inherited_outages(self, time: i64) -> Vec<(ChargerId, Vec<Outage>)> {
-        let (directory, mut inherited) = (self.office.node.get_replica().get_directory(), BTreeMap::<_, Vec<_>>::new());
-        for (log, outage) in self.get_outages().list_current(time).filter(|it| it.1.cause == OutageCause::Declared) {
-            let successor = directory.find_current_log(log);
-            if successor != log && self.get_outages().list_chargers().all(|(named, ..)| named != successor) {
-                inherited.entry(successor).or_default().push(outage);
+        let (directory, mut newest) = (self.office.node.get_replica().get_directory(), BTreeMap::new());
+        // Of a charger's logs, the one in the newest record has all of its outages.
+        for row @ (log, number, _) in self.get_outages().list_chargers() {
+            let newest_row = newest.entry(directory.find_current_log(log)).or_insert(row);
+            if number > newest_row.1 {
+                *newest_row = row;
             }
         }
-        inherited.into_iter().collect()
+        let is_inherited = |outage: &&Outage| outage.cause == OutageCause::Declared && !outage.has_ended(time);
+        let abandoned = newest.into_iter().filter(|&(current_log, (log, ..))| current_log != log);
+        let inherited = abandoned.map(|(successor, (.., outages))| {
+            (successor, Vec::from_iter(outages.iter().filter(is_inherited).copied()))
+        });
+        inherited.filter(|(_, outages)| !outages.is_empty()).collect()
     }
 
     pub fn is_available(self, charger: ChargerId, time: i64) -> bool {

@@ -27,7 +27,7 @@ pub struct IssuedGrant {
     /// For a top-up. Releases up to 0.4.0 did not record that.
     pub value: Option<GrantValue>,
     /// For a grant from the reserve that a wallet has requested: [`ReserveTerms::drawn_wh`].
-    drawn_wh: Option<i64>,
+    pub(crate) drawn_wh: Option<i64>,
 }
 
 impl IssuedGrant {

@@ -13,17 +13,19 @@ use cowbridge_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::settlement::{RECALL_TIMEOUT_MINUTES, cover_debts, deduct_debts, find_pending_recall, sum_parts_wh};
+use crate::settlement::{
+    IssuedRecall, RECALL_TIMEOUT_MINUTES, cover_debts, deduct_debts, find_pending_recall, sum_parts_wh,
+};
 use crate::{
     ChargerOutages, CreditPositions, Debts, Destinations, IssuedGrant, Member, Office, OfficeError, RecordRecovery,
 };
 
 const DAY_S: i64 = 86_400;
-/// A request that changes nothing is recorded after this time, if the driver's balance has changed.
+/// A request that changes nothing is recorded after this time, if the reserve could otherwise time out.
 const RENEWAL_INTERVAL_S: i64 = 4 * DAY_S;
 /// A wallet counts as online this long after its last recorded request.
 const ONLINE_DURATION_S: i64 = 7 * DAY_S;
-/// After this long without a request, the reserve of a driver who goes on charging returns to the chargers.
+/// After this long without a request, the reserve returns to the chargers, unless the driver seems to be away.
 const RESERVE_TIMEOUT_S: i64 = 14 * DAY_S;
 /// Every charger stores each grant, so a driver gets only this many in a day.
 const MAX_DAILY_GRANT_COUNT: usize = 16;
@@ -61,6 +63,12 @@ impl Member {
     pub fn is_online(&self, time: i64) -> bool {
         let request = self.find_last_request().filter(|(_, terms)| terms.balance_wh.is_some());
         request.and_then(|(grant, _)| grant.time).is_some_and(|request_time| time - request_time < ONLINE_DURATION_S)
+    }
+
+    /// Returns whether the wallet has asked for `recall`. The grant for that request then follows it directly.
+    pub(crate) fn is_requested(&self, recall: IssuedRecall) -> bool {
+        let index = self.grants.binary_search_by_key(&(recall.record + 1), |grant| grant.record);
+        index.is_ok_and(|index| self.grants[index].drawn_wh.is_some())
     }
 
     fn sum_drawn_wh(&self) -> i64 {
@@ -115,7 +123,20 @@ impl<'a> Reserves<'a> {
             CreditPositions::new(self.office).sum_credit_wh(driver) < i64::from(balance_wh) + bought_wh
         };
         // A thief's key may still work at a charger, so the reserve of a blocked account stays.
-        !member.is_closed && (member.key.is_none() || !is_silent || !has_charged())
+        !member.is_closed && (member.key.is_none() || !is_silent || !(self.holds_most_credit(driver) || has_charged()))
+    }
+
+    /// Returns whether the reserve exceeds the driver's other credit. A driver who buys nothing may then have been refused.
+    fn holds_most_credit(self, driver: DriverId) -> bool {
+        2 * i64::from(self.get_reserve_wh(driver)) > CreditPositions::new(self.office).sum_credit_wh(driver)
+    }
+
+    /// Returns the most that the cooperative's repayment policy has required the driver to leave in the reserve.
+    pub(crate) fn compute_required_wh(self, driver: DriverId) -> u32 {
+        let grants = self.office.registry.members[&driver].grants.iter();
+        let top_ups = grants.filter(|grant| matches!(grant.kind, GrantKind::TopUp { .. }));
+        let amount_wh = top_ups.map(IssuedGrant::sum_amount_wh).max().unwrap_or(0);
+        (amount_wh * u64::from(self.office.registry.get_reserve_percent()) / 100).min(MAX_AMOUNT_WH.into()) as u32
     }
 
     /// Returns the chargers at which a driver who has kept a reserve has bought most, with that energy as their weight.
@@ -162,7 +183,10 @@ impl<'a> Reserves<'a> {
         };
         let is_renewal_due = member.find_last_request().map_or(terms.balance_wh.is_some(), |(grant, last)| {
             let is_old = grant.time.is_none_or(|grant_time| time.abs_diff(grant_time) >= RENEWAL_INTERVAL_S as u64);
-            last.balance_wh.is_some() != terms.balance_wh.is_some() || is_old && last.balance_wh != terms.balance_wh
+            last.balance_wh.is_some() != terms.balance_wh.is_some()
+                || is_old
+                    && (last.balance_wh != terms.balance_wh
+                        || last.balance_wh.is_some() && self.holds_most_credit(driver))
         });
         let is_due = !parts_wh.is_empty() || !recalls_wh.is_empty() || is_renewal_due;
         if is_due && recent_count >= MAX_DAILY_GRANT_COUNT {

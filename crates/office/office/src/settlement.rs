@@ -4,6 +4,7 @@
 //! Every repayment is a running-total grant to the creditor's escrow. If a close or a transfer has repaid the same debt
 //! meanwhile, the surplus therefore stays the driver's.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -182,7 +183,7 @@ impl<'a> Settlements<'a> {
         // A driver who owes nothing may still have a pending recall, or have repaid forgiven advances.
         let reserves = Reserves::new(self.office);
         drivers.extend(self.office.registry.members.iter().filter_map(|(&driver, member)| {
-            (!member.recalls.is_empty() && !reserves.is_kept(driver, time)
+            (!self.list_withdrawable_recalls(driver, time).is_empty()
                 || Debts::new(self.office).has_revoked_loan(driver, member))
             .then_some(driver)
         }));
@@ -253,9 +254,9 @@ impl<'a> Settlements<'a> {
         let reserves = Reserves::new(self.office);
         report.settled_wh += sum_parts_wh(&parts_wh);
         if parts_wh.is_empty()
-            && self.office.registry.get_reserve_percent() == 0
             && !member.is_closed
             && !reserves.is_kept(driver, time)
+            && let excess_wh @ 1.. = reserve_wh.saturating_sub(reserves.compute_required_wh(driver))
         {
             let used_charger = member.totals_wh.keys().next().copied().unwrap_or(RESERVE);
             let mut destinations = reserves.list_frequent_chargers(driver);
@@ -264,7 +265,7 @@ impl<'a> Settlements<'a> {
             }
             destinations.retain(|&(charger, _)| debts.iter().all(|debt| debt.charger != charger));
             parts_wh =
-                ChargerOutages::new(self.office).redirect_parts(driver, &split_amount(reserve_wh, &destinations), time);
+                ChargerOutages::new(self.office).redirect_parts(driver, &split_amount(excess_wh, &destinations), time);
             report.returned_wh += sum_parts_wh(&parts_wh);
         }
         if parts_wh.is_empty() {
@@ -274,15 +275,23 @@ impl<'a> Settlements<'a> {
         }
     }
 
+    /// Returns the chargers with a pending recall that neither a closure, an outage nor the wallet's reserve needs.
+    fn list_withdrawable_recalls(&self, driver: DriverId, time: i64) -> Vec<ChargerId> {
+        let member = &self.office.registry.members[&driver];
+        let is_kept = LazyCell::new(|| Reserves::new(self.office).is_kept(driver, time));
+        let sources = member.recalls.keys().copied().filter(|&charger| {
+            find_pending_recall(self.office, driver, charger).is_some_and(|recall| {
+                !(member.is_closed
+                    || member.is_requested(recall) && *is_kept
+                    || ChargerOutages::new(self.office).is_recalling(charger, time))
+            })
+        });
+        sources.take(MAX_GRANT_PART_COUNT).collect()
+    }
+
     /// A recall that finds no escrow stays valid, so once no debt needs it, it would take credit that arrives later.
     fn withdraw_recalls(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
-        let member = &self.office.registry.members[&driver];
-        let is_kept = Reserves::new(self.office).is_kept(driver, time);
-        let sources = member.recalls.keys().copied().filter(|&charger| {
-            !member.is_closed && !is_kept && !ChargerOutages::new(self.office).is_recalling(charger, time)
-        });
-        let pending = sources.filter(|&charger| find_pending_recall(self.office, driver, charger).is_some());
-        let limits_wh = Vec::from_iter(pending.take(MAX_GRANT_PART_COUNT).map(|charger| (charger, 0)));
+        let limits_wh = Vec::from_iter(self.list_withdrawable_recalls(driver, time).into_iter().map(|id| (id, 0)));
         if !limits_wh.is_empty() && Debts::new(self.office).list_debts(driver).iter().all(|it| it.collectible_wh == 0) {
             let minute = self.count_minutes(time);
             self.office.sign_private(&PrivateRecord::Recall(Recall { driver, minute, limits_wh }), time)?;

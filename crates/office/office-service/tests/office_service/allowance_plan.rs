@@ -47,7 +47,14 @@ fn restarted_office_raises_an_exhausted_cap_within_the_total() {
     cooperative.spread_updates();
     cooperative.restart_office();
     let fitted_caps_wh = fit_caps(&mut cooperative);
-    assert!(2 * fitted_caps_wh[1] > 3 * caps_wh[1] && fitted_caps_wh[0] < caps_wh[0], "caps_wh={fitted_caps_wh:?}");
+    let unassigned_wh = 60_000 - caps_wh.iter().sum::<u32>();
+    assert_eq!(fitted_caps_wh[..2], [caps_wh[0] / 10 * 9, caps_wh[1] + unassigned_wh]);
+    // The lowered cap frees its share of the total once a purchase has cited it.
+    cooperative.spread_updates();
+    cooperative.charge_car(0, 0, 1_000);
+    cooperative.charge_car(0, 1, unassigned_wh);
+    let refitted_caps_wh = fit_caps(&mut cooperative);
+    assert!(refitted_caps_wh[1] > 2 * caps_wh[1], "caps_wh={refitted_caps_wh:?}");
 }
 
 #[test]

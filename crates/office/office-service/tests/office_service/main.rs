@@ -18,6 +18,7 @@ mod host_changes;
 mod imports;
 mod known_issues;
 mod known_issues_books;
+mod known_issues_reserves;
 mod known_issues_restores;
 mod late_histories;
 mod late_sales;

@@ -5,22 +5,23 @@ use cowbridge_office_service::accounts::{Block, CloseAccount, Collect};
 use cowbridge_office_service::allowance::SignAllowances;
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::inspection::InspectDriver;
+use cowbridge_office_service::money::{ChargeBack, RefundAccount};
 use cowbridge_office_service::reserves::GrantReserve;
 use cowbridge_office_service::restore::Resume;
 use cowbridge_office_service::{Actor, Execute, ServiceError};
-use cowbridge_phone::{PlanOutlook, ReservePlan, ReserveRequest};
+use cowbridge_phone::{Phone, PlanOutlook, ReservePlan, ReserveRequest};
 use cowbridge_protocol::{ChargerId, MAX_AMOUNT_WH, RESERVE, Signed};
 use cowbridge_treasury::Account::{Chargebacks, PrepaidCredit};
 use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::{Cooperative, copy_directory};
 
-const HOME: ChargerId = ChargerId(0);
+pub const HOME: ChargerId = ChargerId(0);
 const PASS: ChargerId = ChargerId(4);
-const OTHER: ChargerId = ChargerId(5);
+pub const OTHER: ChargerId = ChargerId(5);
 
 /// Member 0 has 60 kWh at `HOME`, and keeps 40 kWh at the office.
-fn create_cooperative() -> Cooperative {
+pub fn create_cooperative() -> Cooperative {
     let mut cooperative = Cooperative::new(1);
     cooperative.phones[0].set_usual_chargers(&[HOME]).unwrap();
     cooperative.phones[0].set_reserve_minimum(Some(40_000)).unwrap();
@@ -41,7 +42,7 @@ fn send_request(cooperative: &mut Cooperative, request: &Signed<ReserveRequest>)
     Ok(answer.summary)
 }
 
-fn send_needs(cooperative: &mut Cooperative, needs_wh: &[(ChargerId, u32)]) -> Vec<(ChargerId, u32)> {
+pub fn send_needs(cooperative: &mut Cooperative, needs_wh: &[(ChargerId, u32)]) -> Vec<(ChargerId, u32)> {
     let request = sign_needs(cooperative, needs_wh);
     send_request(cooperative, &request).unwrap().parts_wh
 }
@@ -61,7 +62,7 @@ fn get_reserve_wh(cooperative: &Cooperative) -> u32 {
     cooperative.call(InspectDriver { driver: cooperative.phones[0].get_driver().unwrap() }).reserve_wh
 }
 
-fn buy_energy(cooperative: &mut Cooperative, charger: ChargerId, requested_wh: u32) -> u32 {
+pub fn buy_energy(cooperative: &mut Cooperative, charger: ChargerId, requested_wh: u32) -> u32 {
     let Some(terms) = cooperative.plug_in(0, charger.to_index(), requested_wh) else { return 0 };
     cooperative.close_session(charger.to_index(), terms.sequence, terms.paid_wh);
     terms.paid_wh
@@ -171,16 +172,23 @@ fn two_copies_of_the_office_grant_one_request_once() {
     assert_balance(&mut cooperative, 60_000);
 }
 
-#[test]
-fn member_owes_what_a_clone_has_got_twice_from_a_restored_office() {
-    let mut cooperative = create_cooperative();
+/// Returns a clone of the wallet, which alone holds a grant of the whole reserve. The office has then been restored from
+/// an earlier backup, and has resumed.
+pub fn lose_grant_to_clone(cooperative: &mut Cooperative) -> Phone {
     cooperative.back_up_office();
     let mut clone = cooperative.clear_relay_cache(0);
-    let request = clone.sign_reserve_request(Vec::new(), sign_needs(&cooperative, &[(PASS, 40_000)]).value.plan);
+    let request = clone.sign_reserve_request(Vec::new(), sign_needs(cooperative, &[(PASS, 40_000)]).value.plan);
     clone.apply_update(&cooperative.call(GrantReserve { request }).update).unwrap();
     cooperative.restore_on_new_machine();
     cooperative.spread_updates();
     cooperative.call(Resume::default());
+    clone
+}
+
+#[test]
+fn member_owes_what_a_clone_has_got_twice_from_a_restored_office() {
+    let mut cooperative = create_cooperative();
+    let clone = lose_grant_to_clone(&mut cooperative);
     assert_eq!(send_needs(&mut cooperative, &[(OTHER, 40_000)]), [(OTHER, 40_000)]);
     cooperative.service.as_ref().unwrap().find_wallet_update(&clone.build_request(Vec::new())).unwrap();
     cooperative.call(Resume::default());
@@ -304,4 +312,61 @@ fn blocked_phone_gets_nothing_and_a_closure_refunds_the_reserve() {
     assert_eq!(cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 0 }).refund_minor, 4_000);
     assert_eq!(cooperative.spread_updates().failures, []);
     assert_eq!(cooperative.get_balances_minor([PrepaidCredit]), [0]);
+}
+
+/// Leaves member 0 with nothing but the reserve of 40 kWh, which the wallet has just asked the office to keep.
+fn spend_all_escrow() -> Cooperative {
+    let mut cooperative = create_cooperative();
+    assert_eq!(buy_energy(&mut cooperative, HOME, 100_000), 60_000);
+    cooperative.spread_updates();
+    cooperative.advance_time(5 * DAY_S);
+    assert!(go_online(&mut cooperative));
+    assert_eq!(get_reserve_wh(&cooperative), 40_000);
+    cooperative
+}
+
+#[test]
+fn reserve_returns_to_a_silent_driver_who_has_no_escrow_to_charge_from() {
+    let mut cooperative = spend_all_escrow();
+    cooperative.advance_time(14 * DAY_S);
+    (0..2).for_each(|_| _ = cooperative.spread_updates());
+    assert_eq!(buy_energy(&mut cooperative, HOME, 100_000), 40_000);
+    assert_balance(&mut cooperative, 0);
+}
+
+#[test]
+fn idle_driver_without_escrow_keeps_the_reserve_by_going_online() {
+    let mut cooperative = spend_all_escrow();
+    for _ in 0..4 {
+        cooperative.advance_time(5 * DAY_S);
+        cooperative.spread_updates();
+        assert_eq!(get_reserve_wh(&cooperative), 40_000);
+        go_online(&mut cooperative);
+    }
+}
+
+#[test]
+fn next_payment_repays_a_chargeback_before_it_fills_the_reserve() {
+    let mut cooperative = create_cooperative();
+    assert_eq!(cooperative.call(ChargeBack { reference: "P0".into() }).debt_minor, 4_000);
+    assert_eq!(send_needs(&mut cooperative, &[(PASS, 25_000)]), [(PASS, 25_000)]);
+    assert_eq!(cooperative.get_balances_minor([PrepaidCredit, Chargebacks]), [-4_000, 4_000]);
+    cooperative.import_payments("P1,M0,48.00");
+    let request = cooperative.build_request(0, &[(HOME, 60_000), (RESERVE, 60_000)]);
+    cooperative.call(Collect { request, member: None });
+    assert_eq!((get_reserve_wh(&cooperative), cooperative.get_balances_minor([Chargebacks])), (25_000, [0]));
+    assert_balance(&mut cooperative, 120_000);
+}
+
+#[test]
+fn closure_refunds_no_reserve_whose_payment_was_charged_back() {
+    let mut cooperative = create_cooperative();
+    cooperative.call(ChargeBack { reference: "P0".into() });
+    cooperative.call(Block { member: "M0".into() });
+    cooperative.advance_time(30 * DAY_S);
+    cooperative.spread_updates();
+    assert_eq!(cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 0 }).refund_minor, 0);
+    assert_eq!(cooperative.spread_updates().failures, []);
+    assert_eq!(cooperative.call(RefundAccount { member: "M0".into(), is_forfeited: false }).amount_minor, 0);
+    assert_eq!(cooperative.get_balances_minor([PrepaidCredit, Chargebacks]), [0, 0]);
 }

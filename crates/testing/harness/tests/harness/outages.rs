@@ -4,10 +4,13 @@ use std::ops::Range;
 
 use cowbridge_harness::{Cooperative, Founding, OPENING_WH};
 use cowbridge_office::{
-    AccountReader, Balances, ChargerOutages, CreditPositions, LedgerDuty, OfficeError, OutageAnnouncer, RecordRecovery,
+    AccountReader, AllowanceIssuer, Allowances, Balances, ChargerOutages, CreditPositions, LedgerDuty, OfficeError,
+    OutageAnnouncer, RecordRecovery, ReserveRequests, Reserves, Settlements,
 };
-use cowbridge_phone::{PhoneError, PlanOutlook};
+use cowbridge_phone::{PhoneError, PlanOutlook, ReservePlan};
 use cowbridge_protocol::{ChargerId, DriverId, Outage, OutageCause, TopUpRequest};
+
+use crate::successor_logs::{abandon_logs, run_days};
 
 const DAY_S: i64 = 86_400;
 const DRIVER: DriverId = DriverId(0);
@@ -241,4 +244,74 @@ fn top_up_succeeds_if_every_charger_is_unavailable() {
     assert_eq!(list_causes(&cooperative).len(), 4);
     assert_eq!(top_up_at_pass(&mut cooperative), 10_000);
     assert!(requests_credit_at_pass(&cooperative));
+}
+
+#[test]
+fn station_that_is_offline_during_single_visits_causes_no_outage() {
+    let mut cooperative = Cooperative::default();
+    for lacks_connector in [true, false, true] {
+        cooperative.time += DAY_S;
+        cooperative.machines[PASS].charger.set_connector_outage(lacks_connector);
+        cooperative.send_courier(PASS);
+        run_office(&mut cooperative, &OTHERS);
+        assert_eq!(list_causes(&cooperative), []);
+    }
+    cooperative.send_courier(PASS);
+    run_office(&mut cooperative, &OTHERS);
+    assert_eq!(list_causes(&cooperative), [(PASS, OutageCause::NoConnector)]);
+}
+
+#[test]
+fn online_driver_keeps_the_credit_at_a_charger_that_has_missed_its_recalls() {
+    let mut cooperative = Cooperative::default();
+    cooperative.time += WINTER.start;
+    let (account, plan) = (
+        cooperative.phones[DRIVER].build_request(Vec::new()),
+        ReservePlan { target_wh: 10_000, balance_wh: 4 * OPENING_WH, ..ReservePlan::default() },
+    );
+    ReserveRequests::new(&mut cooperative.office).grant_request(&account, &plan, cooperative.time).unwrap();
+    declare_outage(&mut cooperative, WINTER);
+    run_office(&mut cooperative, &OTHERS);
+    cooperative.time = WINTER.end - 4 * DAY_S;
+    run_office(&mut cooperative, &OTHERS);
+    cooperative.time = WINTER.end;
+    cooperative.send_courier(PASS);
+    assert_eq!(cooperative.buy_energy(DriverId(1), PASS, 1_000).unwrap().terms.paid_wh, 1_000);
+    run_office(&mut cooperative, &list_all_chargers());
+    assert_eq!(locate_credit(&cooperative)[0], i64::from(OPENING_WH));
+}
+
+#[test]
+fn recalled_credit_beyond_a_required_reserve_returns_to_the_chargers() {
+    let (mut cooperative, opening_wh) = (Cooperative::default(), i64::from(OPENING_WH));
+    let caps_wh = Allowances::new(&cooperative.office).assign_equal_caps(10_000);
+    AllowanceIssuer::new(&mut cooperative.office).sign_allowances(&caps_wh, 10_000, 0).unwrap();
+    Settlements::new(&mut cooperative.office).set_reserve_percent(20, 0).unwrap();
+    let request = cooperative.phones[DRIVER].build_request(vec![(PASS, 10_000)]);
+    cooperative.office.top_up(&request, "P0", 0).unwrap();
+    cooperative.time = declare_outage(&mut cooperative, WINTER).recall.unwrap().execution_time;
+    run_office(&mut cooperative, &list_all_chargers());
+    assert_eq!(Reserves::new(&cooperative.office).get_reserve_wh(DRIVER), 2_000);
+    assert_eq!(locate_credit(&cooperative), [0, 4 * opening_wh + 8_000]);
+}
+
+#[test]
+fn successor_log_inherits_the_outages_of_its_predecessor_only() {
+    let (mut cooperative, chargers) = (Cooperative::default(), [0, 1, 2, 3]);
+    let outage = declare_outage(&mut cooperative, WINTER);
+    let mut log = PASS;
+    for is_cancelled in [false, false, true] {
+        sell_regularly(&mut cooperative, &list_all_chargers(), 1, DAY_S);
+        if is_cancelled {
+            let outages =
+                ChargerOutages::new(&cooperative.office).draft_cancellation(log, None, cooperative.time).unwrap();
+            OutageAnnouncer::new(&mut cooperative.office)
+                .announce_outages(&[(log, outages)], cooperative.time)
+                .unwrap();
+        }
+        log = abandon_logs(&mut cooperative, [log]);
+        run_days(&mut cooperative, 3, &chargers);
+        let expected = Vec::from_iter((!is_cancelled).then_some((log, outage)));
+        assert_eq!(ChargerOutages::new(&cooperative.office).list_outages(cooperative.time), expected);
+    }
 }
