@@ -20,6 +20,7 @@ All figures are `cowbridge sim`, one run each. The total bounds the loss in ever
 - *Visitors* is the sum of each driver's mean session at the charger. In logarithms, it predicts the advances with a residual of 0.27; sales leave 0.31.
 - The earlier fitting chased noise: a quiet charger's debts pass 60% by chance. No fitting is best here, but new chargers and years of drift need it.
 - On `roaming-fraud` 1 (40 chargers, 8 days), half a day of sales serves 94.6% instead of 94.0%, with the exponent 0.5 or 0.7. The cheats' loss is then 288 instead of 267 kWh, because the caps bind less. With three days it is 289 kWh before and after.
+- Seeds 2 / 3 / 4 (30 chargers) confirm that. With three days the loss is 81.2 / 42.6 / 23.6 kWh before and after. With half a day it goes from 72.3 / 36.5 / 23.6 to 83.6 / 33.2 / 23.6, while 97.2 / 95.1 / 97.1% are served instead of 96.2 / 94.7 / 96.3%. A charger cannot tell a cheat from an honest visitor, so caps that refuse fewer first visits lend to both.
 
 ## Freeing the cap
 
