@@ -15,6 +15,9 @@ without internet, an update takes ten days at p50 and 33 at p99, so by those con
 | The time between two arrivals | An office that gets one contact a month would give every charger the longest timeout |
 | **Three times the second longest of 16 gaps, each up to the last signature of another charger** | For exponential gaps that is about seven means. Daily signatures keep the old four days |
 
+An unheard charger counts in the median with the roster's estimate, but only for that long. Otherwise a roster of mostly idle or
+uninstalled chargers kept that estimate for good, and a silent validator was reported after two weeks instead of one.
+
 The factors were chosen on paper. A liar can stretch its own timeout by signing seldom, up to 48 days; it then counts among the tolerated liars.
 
 ## Stalls

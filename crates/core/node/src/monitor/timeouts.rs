@@ -160,8 +160,10 @@ impl TimeoutTable {
             gaps.gaps_s.drain(..gaps.gaps_s.len().saturating_sub(MAX_GAP_COUNT));
             (gaps.arrival_time, gaps.timeouts) = (time, gaps.compute_timeouts());
         }
+        // A charger that is still unheard after the estimate is idle or not installed, and says nothing about traffic.
+        let estimate = (time - first_time <= transit.signature_s).then_some(transit);
         let find_timeouts = |(id, info): (_, &cowbridge_protocol::ChargerInfo)| {
-            self.chargers.get(&id).map(|gaps| gaps.timeouts).or((info.daily_sessions > 0.0).then_some(transit))
+            self.chargers.get(&id).map(|gaps| gaps.timeouts).or(estimate.filter(|_| info.daily_sessions > 0.0))
         };
         let chargers = directory.list_chargers().filter(|&(id, _)| !directory.is_retired(id));
         self.typical = find_median(chargers.filter_map(find_timeouts).collect()).unwrap_or_default();
