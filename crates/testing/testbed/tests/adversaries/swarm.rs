@@ -163,7 +163,8 @@ fn promises_hold_while_chargers_follow_valleys() {
 #[test]
 fn first_charger_applies_every_valley_for_the_run_record() {
     let has_follower = Arc::new(AtomicBool::new(false));
-    for seed in [103, 105, 109] {
+    // In these the first charger does not vote on every valley.
+    for seed in [111, 139] {
         let has_follower = has_follower.clone();
         let inspect = move |charger: ChargerId, time, node: &Node| {
             let applies_all = node.list_valley_statuses().iter().all(|valley| valley.state == ValleyState::Applied);
