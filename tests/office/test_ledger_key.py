@@ -39,10 +39,15 @@ def run_charger(cooperative: Cooperative, name: str, *arguments: str) -> Any:
     return json.loads(cooperative.run_command("charger", f"--config={name}/charger.toml", *arguments, "--json"))
 
 
-def list_payments_wh(cooperative: Cooperative, name: str) -> list[int]:
-    run_charger(cooperative, name, "export", "--ledger=ledger.csv")
+def list_payments_wh(cooperative: Cooperative, name: str, *options: str) -> list[int]:
+    run_charger(cooperative, name, "export", "--ledger=ledger.csv", *options)
     rows = csv.DictReader((cooperative.directory / "ledger.csv").read_text().splitlines())
     return sorted(int(row["debit_wh"]) for row in rows if row["operation"] == "payment")
+
+
+def list_readable_payments_wh(cooperative: Cooperative, name: str) -> list[int]:
+    """An excluded charger can hold a certificate for entries that it cannot read."""
+    return list_payments_wh(cooperative, name, "--allow-incomplete")
 
 
 def test_retired_charger_receives_later_entries_and_reads_none(cooperative: Cooperative) -> None:
@@ -60,7 +65,7 @@ def test_retired_charger_receives_later_entries_and_reads_none(cooperative: Coop
     carry_updates(cooperative, "retired")
 
     assert list_payments_wh(cooperative, "C1") == [1_000, 2_000]
-    assert list_payments_wh(cooperative, "retired") == [1_000]
+    assert list_readable_payments_wh(cooperative, "retired") == [1_000]
     status, expected_status = (run_charger(cooperative, name, "status") for name in ["retired", "C1"])
     assert (status["held_entry_count"], status["convicted"]) == (expected_status["held_entry_count"], [])
     assert (status["ledger_key_absence"], expected_status["ledger_key_absence"]) == ("excluded", None)
@@ -70,7 +75,7 @@ def test_retired_charger_receives_later_entries_and_reads_none(cooperative: Coop
     run_charger(cooperative, "C1", "export", "--bundle=history")
     cooperative.stop_process("retired")
     run_charger(cooperative, "retired", "import", "history")
-    assert list_payments_wh(cooperative, "retired") == [1_000]
+    assert list_readable_payments_wh(cooperative, "retired") == [1_000]
 
 
 def test_isolated_valley_and_empty_disk_catch_up_across_two_changes(
@@ -112,8 +117,8 @@ def test_isolated_valley_and_empty_disk_catch_up_across_two_changes(
     for name in [*CHARGERS, "remote", "unvisited"]:
         assert list_payments_wh(cooperative, name) == [1_000, 2_000, 3_000, 4_000, 5_000], name
     # The remote charger made its first sale before either key had reached it.
-    assert list_payments_wh(cooperative, "stolen1") == [3_000]
-    assert list_payments_wh(cooperative, "stolen2") == [1_000, 3_000]
+    assert list_readable_payments_wh(cooperative, "stolen1") == [3_000]
+    assert list_readable_payments_wh(cooperative, "stolen2") == [1_000, 3_000]
 
 
 def test_console_changes_the_key_only_after_the_confirmation(cooperative: Cooperative, page: Page) -> None:

@@ -181,8 +181,10 @@ impl Log {
     }
 
     pub fn is_recovering(&self) -> bool {
+        // A node never loses a ledger key, so entries that wait for one have never been final here.
+        let lacks_key = matches!(self.get_rejection(), Some(Rejection::Pending(Dependency::Key(_))));
         self.get_confirmed() < self.votes.ballot.get_finalized()
-            || self.get_finalized() < self.votes.lost_certified_length
+            || (self.get_finalized() < self.votes.lost_certified_length && !lacks_key)
             || self.is_detached(Side::Accepted)
     }
 
