@@ -13,6 +13,8 @@ from storage_faults import DAMAGE_KINDS, damage_file
 PROCESS_FAULTS = ["kill", "pause"]
 # `restore_history` is `charger import` of a bundle into an empty directory, or `office restore` of an old backup.
 DISK_FAULTS = ["old_data", "empty_data", "flip_bit", "truncate_file", "restore_history"]
+# The other disk faults choose among all files, and so can miss the journal in a whole round.
+JOURNAL_FAULT = "flip_bit:journal"
 ARCHIVE_FAULTS = ["flip_bit:archive", "truncate_file:archive", "remove_file:archive", "old_data"]
 SNAPSHOT_FAULTS = ["flip_bit:snapshot", "truncate_file:snapshot", "remove_file:journal"]
 # Is no fault: the load goes on until every honest server has compacted its journal into a snapshot and an archive.
@@ -22,7 +24,7 @@ OFFICE_BACKUP = "office-backup"
 
 def plan_general_round(generator: random.Random) -> list[tuple[str, str]]:
     """Return every pair of a fault and a server, in random order."""
-    pairs = [(kind, name) for kind in [*PROCESS_FAULTS, *DISK_FAULTS] for name in [*CHARGERS, OFFICE]]
+    pairs = [(kind, name) for kind in [*PROCESS_FAULTS, *DISK_FAULTS, JOURNAL_FAULT] for name in [*CHARGERS, OFFICE]]
     pairs = [(kind, name) for kind, name in pairs if kind in PROCESS_FAULTS or name != UNDAMAGED_CHARGER]
     return generator.sample(pairs, len(pairs))
 
