@@ -2,8 +2,9 @@
 
 import pytest
 from console_page import confirm_preview, follow_links, log_in, submit_form
-from cooperative import Cooperative
+from cooperative import STATION_PASSWORD, Cooperative
 from playwright.sync_api import Page
+from station import TIMEOUT_S, Station, deliver_energy
 
 pytest_plugins = ["office_fixtures"]
 
@@ -48,3 +49,23 @@ def test_charger_continues_in_successor_log(cooperative: Cooperative, page: Page
     spread_among_survivors(cooperative)
     assert cooperative.get_terms_wh() == [50_000, 50_000, 0, 0, 0]
     assert sorted(payout["payable_minor"] for payout in cooperative.run_office("payouts")) == [600, 900]
+
+
+def test_station_meters_sessions_of_both_logs(cooperative: Cooperative) -> None:
+    cooperative.start_all(has_station=True)
+    cooperative.fund_phone()
+    cooperative.spread_updates()
+    cooperative.run_office("activate-format", "--force")
+    address = cooperative.wait_for_event("C0", "listening for stations")["address"]
+    station = Station(f"ws://{address}/ocpp/north", "1.6", STATION_PASSWORD)
+    station.connect()
+    station.send_boot()
+    for is_abandoned, spent_wh in [(True, 7_000), (False, 14_000)]:
+        assert cooperative.plug_in("phone", "C0", "--kwh=20", "--connector=1")["receipt"]["paid_wh"] == 20_000
+        assert deliver_energy(station, 7_000, step_wh=1_000, step_interval_s=1, timeout_s=TIMEOUT_S) == 7_000
+        if is_abandoned:
+            cooperative.run_office("abandon-log", "C0")
+        for _ in range(2):
+            cooperative.spread_updates()
+        assert cooperative.get_terms_wh() == [50_000, spent_wh, 50_000 - spent_wh, 0, 0]
+    station.close()

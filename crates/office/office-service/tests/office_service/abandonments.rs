@@ -1,6 +1,7 @@
 //! The treasurer's decision to abandon logs, and what it does to the books.
 
 use cowbridge_office_service::abandonment::AbandonLogs;
+use cowbridge_office_service::allowance::SignAllowances;
 use cowbridge_office_service::disputes::{ListDisputes, OpenDispute};
 use cowbridge_office_service::money::{ClosePeriod, MakeGood};
 use cowbridge_office_service::reports::{ListPayouts, ListStrandedCredit};
@@ -14,6 +15,7 @@ use cowbridge_treasury::{Correction, DAY_S, LateSaleState, SessionKey};
 
 use crate::cooperative::Cooperative;
 use crate::host_changes::{self, close_period, set_host};
+use crate::new_logs::replace_charger;
 use crate::retirements::{list_alarm_kinds, schedule_retirement};
 
 const SURVIVORS: std::ops::Range<usize> = 4..6;
@@ -188,4 +190,61 @@ fn abandonment_changes_a_closed_period_only_in_the_name_on_its_statements() {
     cooperative.call(build_decision(Some("C5")));
     (0..3).for_each(|_| _ = cooperative.spread_updates());
     assert_eq!(cooperative.export_period(1).replace(r#""charger":"C5#5""#, r#""charger":"C5""#), export);
+}
+
+/// The member borrows 20 kWh at C5, and repays them by a top-up or not. The decision may precede the finality of both.
+#[test]
+fn advance_at_an_abandoned_log_is_paid_to_the_host_and_billed_at_most_once() {
+    for (is_repaid, is_final) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cooperative = Cooperative::new(1);
+        cooperative.call(SignAllowances {
+            cap_wh: 50_000,
+            driver_limit_wh: None,
+            reserve_percent: None,
+            chargers: vec![],
+        });
+        cooperative.buy_credit(0, ChargerId(0), "A", "40.00");
+        cooperative.spread_updates();
+        if !is_final {
+            cooperative.call(build_decision(Some("C5")));
+            cooperative.spread_updates_among(0..5);
+        }
+        let phone = cooperative.clear_relay_cache(0);
+        cooperative.charge_car(0, 5, 20_000);
+        cooperative.phones[0] = phone;
+        if is_repaid {
+            cooperative.buy_credit(0, ChargerId(5), "B", "8.00");
+            cooperative.plug_in(0, 5, 0);
+        }
+        if is_final {
+            cooperative.spread_updates();
+            cooperative.call(build_decision(Some("C5")));
+        }
+        (0..3).for_each(|_| _ = cooperative.spread_updates());
+        let (balance, payouts) = (cooperative.get_statement(0, None).balance, list_payouts_minor(&cooperative));
+        let spent_wh = if is_repaid && is_final { 20_000 } else { 0 };
+        assert_eq!((balance.spent_wh, balance.escrow_wh), (spent_wh, balance.granted_wh - spent_wh));
+        assert_eq!(Vec::from_iter(payouts.iter().map(|payout| payout.2)), [600]);
+        assert_eq!(cooperative.get_balances_minor([Chargebacks, Losses]), [0, if spent_wh > 0 { 0 } else { 800 }]);
+    }
+}
+
+#[test]
+fn charger_in_a_successor_log_is_replaced_with_its_credit_and_its_host() {
+    let mut cooperative = host_changes::create_cooperative();
+    cooperative.charge_car(0, 5, 10_000);
+    cooperative.call(build_decision(Some("C5")));
+    (0..3).for_each(|_| _ = cooperative.spread_updates());
+    cooperative.charge_car(0, 5, 10_000);
+    cooperative.spread_updates();
+    let successor = replace_charger(&mut cooperative, "C5");
+    for _ in 0..12 {
+        cooperative.advance_time(4 * DAY_S);
+        cooperative.spread_updates_among([0, 1, 2, 3, 4, successor].into_iter());
+    }
+
+    cooperative.charge_car(0, successor, 230_000);
+    cooperative.spread_updates_among([0, 1, 2, 3, 4, successor].into_iter());
+    assert_eq!(cooperative.get_statement(0, None).balance.escrow_wh, 0);
+    assert_eq!(close_period(&cooperative), [7_500, 0]);
 }

@@ -39,7 +39,7 @@ fn schedule_retirement(cooperative: &Cooperative, name: &str, cause: RetirementC
 }
 
 /// Installs the successor, and returns its index in `cooperative.chargers`.
-fn replace_charger(cooperative: &mut Cooperative, name: &str) -> usize {
+pub fn replace_charger(cooperative: &mut Cooperative, name: &str) -> usize {
     let index = cooperative.chargers.len();
     let machine = format!("C{index}");
     let (charger, request) = (name.into(), cooperative.build_enrolment(name, &machine).request);
