@@ -97,3 +97,25 @@ So a full cache fetched again what it had just dropped. The slower finality came
 
 A phone's 5 MB held 39,000 records, of which a shortfall could use a third: 0.45 MB on the wire. That is why first-time visitors filled only a quarter of a window with old
 records. By calculation it is now about 1.7 MB. The same limit meant that no phone ever had the one and a half windows of records from which those preceded entries.
+
+## Against release 0.4.0, at the workloads' own sizes
+
+Alternately on an idle machine of 32 cores, three simulations at a time, one run per cell. Hours at p50 / p99.
+
+| Workload | Release 0.4.0 | With checkpoints | CPU seconds |
+| --- | --- | --- | --- |
+| `low-traffic` 11 | 44.1 / 117 | 44.0 / 118 | 2,813; 2,693 |
+| `low-traffic` 12 | 45.5 / 94.6 | 45.6 / 97.4 | 2,505; 2,660 |
+| `low-traffic` 13 | 42.9 / 138 | 42.9 / 136 | 2,537; 2,771 |
+| `medium-faults` 81 | 47.5 / 72.6 | 47.7 / 72.9 | 1,775; 1,797 |
+| `medium-faults` 82 | 45.7 / 68.9 | 45.8 / 69.2 | 1,659; 1,834 |
+| `medium-faults` 83 | 47.5 / 72.1 | 47.7 / 72.6 | 1,510; 1,618 |
+| `weekly` 11 | Stopped after 420 s | Stopped | |
+| `weekly` 12 | 47.7 / 681 | 47.7 / 639, and **fails `equal_ledgers`** | 7,414; 7,262 |
+| `weekly` 13 | 46.3 / 591 | Stopped | |
+
+So checkpoints gain no finality on these workloads, and cost 0.1 to 0.5 h on `medium-faults`. Uploads grow by 5 to 12%, and downloads by up to 5%. The manual's earlier figures for
+`low-traffic`, 107, 91.6 and 132 h, were better than release 0.4.0 itself.
+
+In `weekly` 12, one charger ends with the right heads, but never had the first entry of a log as final. We suspect that it started from a snapshot although its windows could have
+carried every entry. That is not confirmed.
