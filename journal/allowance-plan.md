@@ -52,3 +52,8 @@ The first model trained on half of the past sessions, replayed the rest, and fre
 | **With 1.1 times** | 79.0 / 90.6 / 98.1 |
 
 The factor, and a top-up at 40% of its size, were chosen on seed 1. On `rural` 51 / 52 / 53 with ten days, the model expects 98.5 / 98.8 / 98.8%, within 0.4 points. Far below 99% it is 1 to 2.5 points too high. It knows of no newcomers, moves or cheats: on `roaming` it expects 80% without an allowance, where `sim` serves 75%. The ledger holds only sessions that were served, so an estimate from it is too high until an allowance is in force; the command says so.
+
+## Cheating drivers at the workload's own size
+
+On `roaming-fraud` 5 with `--allowance-days 3`, the mean loss per cheating driver is 81.5 kWh, against 80.2 kWh with release 0.4.0. The sum of the highest caps is 417 against 399 MWh.
+Both serve 100%. The loss was meant not to rise; this is one run, and nothing was tried against it.

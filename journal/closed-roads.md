@@ -32,3 +32,8 @@ The floor on the larger side of seed 43 itself rises from 24.1 to 25.3 h. While 
 **A wrong first version** signed every known road again while records might be lost. That declared a removed road again.
 
 **Not covered.** A road that nobody has declared looks like failed chargers, and for its first four days like running ones.
+
+## With real windows
+
+`sim` of `closure` 43 with the road declared takes 63.5 / 590 h over all pairs, against 78.7 / 597 h before and a limit of 54.6 / 540 h. So the plan reaches the target of 55 h,
+and the gossip does not; why is not traced. The larger side takes 51.3 / 87.6 h, which is 1.08 / 1.27 times the limit with the road open.
