@@ -49,3 +49,8 @@ A payment on an evicted account starts a delta, and reads no page. So evicted to
 ## Advances
 
 `roaming-fraud --seed 7 --chargers 200 --window-bytes 222000 --days 8` with `--allowance-days 3`, once with a budget of 0 applied logs and once without a limit: both served 100.0%, lent the cheaters 3,135 kWh, of which 1,707 beyond their credit, and took 44.6 / 70.1 h to finality. Both passed `check`. But 149 of those chargers are validators and apply what they vote on, so the run understates the effect at full size, which was not measured.
+
+## Five years
+
+`cowbridge-benchmark --roaming --history-days 1825 --days 4` was stopped after 70 minutes, still importing its history. The data directory had stayed near 1.5 GB for the last 40 of them,
+and the peak memory was 116 MB. About two thirds of the time then went into decrypting and decoding evicted pages of followed accounts (`TotalsTable::read_account`).
