@@ -348,17 +348,18 @@ The external load checker was adapted, and nobody else has read those changes. O
 
 ## With checkpoints, successor logs and the reserve
 
-Each was checked by someone who had not changed it, unless the row says otherwise.
+Each was checked by someone who had not changed it.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `statements_of_a_valley_wait_until_the_charger_can_verify_them` | Its bound depended on the remainder after the last block, which a longer summary moved | First loosened. Replaced: on 130 windows, no such statement precedes or displaces an entry. It fails under a mutation. The replacement has had no second reviewer |
+| `statements_of_a_valley_wait_until_the_charger_can_verify_them` | Its bound depended on the remainder after the last block, which a longer summary moved | First loosened. Replaced: on 130 windows, no such statement precedes or displaces an entry. It fails under a mutation. Stricter on order, but it reads the upload, and not what the charger then holds |
 | `restarted_office_raises_an_exhausted_cap_within_the_total` | Caps rise in smaller steps | First loosened. It now asserts the exact caps, and the original factor after a second fitting |
 | `successor_starts_at_once_under_idle_validators` | It asserted the start under validators whose loss was not reported yet | Sound. Two tests assert the wait, and the immediate start under an earlier release |
-| The expected failures of blocked logs | They assert the stall, the decision and the recovery | Recovery now needs the treasurer, by design. Two end with credit in doubt instead of its replacement |
+| The expected failures of blocked logs | They assert the stall, the decision and the recovery | Recovery now needs the treasurer, by design. Two end with credit in doubt instead of its replacement. **Weaker:** the two of a lost vote became one, which asserts neither finality nor replaced credit, and the controls are gone |
 | `Cooperative::converge` | Final equals held, and no entry waits | As strict for an applied log |
 | `equal_ledgers`, `receipts_durable` | They exempt abandoned logs | Wider than needed: the digests omit such a log whole. Sampled sales cover its earlier part |
 | `trips.spec.ts`; `estimated_served_share_rises_with_the_caps` | Set-up only | No assertion changed. The first no longer runs with the default reserve |
-| `records_precede_entries_once_too_many_wait` | The rule now holds only for a charger that names no valleys, which the test scripts | The same assertion; a new test has the new rule. Not reviewed |
-| `test_ledger_key.py` | Excluded chargers export with `--allow-incomplete`, since a certificate tells them what they cannot read | The same payments are asserted. Not reviewed |
-| `test_run_covers_every_fault_and_operation` | It failed in one of two runs: twelve random faults had all missed the journal, now one of more files | Each server's journal is now also damaged once per round. No assertion changed. Not reviewed |
+| `records_precede_entries_once_too_many_wait` | The rule now holds only for a charger that names no valleys; a new test has the new rule | **Weaker.** It counts records sent instead of stored, no longer asserts that some sellers stay pending, and does not assert that the charger names no valleys |
+| `test_ledger_key.py` | Excluded chargers export with `--allow-incomplete`, since a certificate tells them what they cannot read | As strict on secrecy. Their plain export is no longer asserted |
+| `test_run_covers_every_fault_and_operation` | It failed in one of two runs: twelve random faults had all missed the journal, now one of more files | Each server's journal is now also damaged once per round. Stricter |
+| `equal_ledgers` | A charger whose windows add up to less than twice the ledger needs only the certified heads | Weaker by design. The threshold reads the run's own `ledger_bytes` counters, so an inflated ledger widens it |
