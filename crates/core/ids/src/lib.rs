@@ -120,6 +120,11 @@ define_id! {
     ChargerId
 }
 
+/// Stands for the office in a grant: a driver's credit there is their reserve, from which it repays advances.
+/// Signed grants contain this value, so it must never change, and no charger may be enrolled with it. A table by
+/// [`ChargerId`] with more rows than this has a vacant row here.
+pub const RESERVE: ChargerId = ChargerId(8_192);
+
 define_id! {
     /// Number of a driver. Those enrolled after genesis have numbers with gaps. Names stay at the office.
     DriverId

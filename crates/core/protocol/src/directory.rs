@@ -11,8 +11,8 @@ use crate::enrolments::Enrolments;
 use crate::reservations::Reservations;
 use crate::{
     Abandonment, BatchVerifier, ChargerId, ChargerInfo, DecodeError, Hash, KeyChanges, LedgerFormat, MAX_CHARGER_COUNT,
-    PublicKey, PublicRecord, Publication, Record, RecordNumber, Roster, SharedCache, Signable, Signature, Signed,
-    ValidatorPlans, Valleys,
+    MAX_FORMAT_3_CHARGER_COUNT, PublicKey, PublicRecord, Publication, RESERVE, Record, RecordNumber, Roster,
+    SharedCache, Signable, Signature, Signed, ValidatorPlans, Valleys,
 };
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
@@ -61,8 +61,7 @@ pub struct Directory {
 impl Directory {
     pub fn new(roster: Roster) -> Self {
         let mut valleys = Valleys::default();
-        ChargerId::enumerate(&roster.chargers)
-            .for_each(|(charger, info)| valleys.assign_charger(charger, &info.valley));
+        roster.list_chargers().for_each(|(charger, info)| valleys.assign_charger(charger, &info.valley));
         Self {
             valleys: valleys.into(),
             network: roster.compute_network_id(),
@@ -122,17 +121,13 @@ impl Directory {
     }
 
     pub fn get_charger(&self, charger: ChargerId) -> Option<&ChargerInfo> {
-        let info = self
-            .roster
-            .chargers
-            .get(charger.to_index())
-            .or_else(|| Some(&self.joined.find_enrolment(charger)?.info))?;
+        let info = self.roster.get_charger(charger).or_else(|| Some(&self.joined.find_enrolment(charger)?.info))?;
         Some(self.abandonments.find_info(charger).unwrap_or(info))
     }
 
     /// Lists the enrolled chargers in ascending order. Their indexes have gaps.
     pub fn list_chargers(&self) -> impl Iterator<Item = (ChargerId, &ChargerInfo)> + Clone {
-        let chargers = (0..).map(ChargerId).zip(&self.roster.chargers).chain(self.joined.list_chargers());
+        let chargers = self.roster.list_chargers().chain(self.joined.list_chargers());
         chargers.map(|(charger, info)| (charger, self.abandonments.find_info(charger).unwrap_or(info)))
     }
 
@@ -364,7 +359,15 @@ impl Directory {
     }
 
     fn is_joinable(&self, charger: ChargerId) -> bool {
-        (self.roster.chargers.len()..MAX_CHARGER_COUNT).contains(&charger.to_index())
+        charger != RESERVE && (self.roster.chargers.len()..MAX_CHARGER_COUNT).contains(&charger.to_index())
+    }
+
+    /// Lists the indexes that the office may enrol or reserve, in ascending order.
+    pub fn list_free_indexes(&self) -> impl Iterator<Item = ChargerId> {
+        let is_extended = self.can_write_format(LedgerFormat::VERSION_4);
+        let end = if is_extended { MAX_CHARGER_COUNT } else { MAX_FORMAT_3_CHARGER_COUNT };
+        ChargerId::range(self.roster.chargers.len() as u32..end as u32)
+            .filter(|&id| self.is_joinable(id) && self.get_charger(id).is_none() && !self.is_reserved(id))
     }
 
     fn insert_enrolment(

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode};
 use crate::{
-    ChannelLink, ChargerId, DecodeError, DriverId, Hash, LedgerKey, OpeningsIndex, PublicKey, Signable, Stream,
+    ChannelLink, ChargerId, DecodeError, DriverId, Hash, LedgerKey, OpeningsIndex, PublicKey, RESERVE, Signable, Stream,
 };
 
 /// What is public about a charger.
@@ -39,6 +39,7 @@ pub struct Roster {
     pub office_key: PublicKey,
     /// Unix time in seconds from which entries and counters count minutes.
     pub start_time: i64,
+    /// By [`ChargerId`]. The row of [`RESERVE`] is vacant, whatever it holds.
     pub chargers: Vec<ChargerInfo>,
     /// `None` unless release 0.1.0 founded the cooperative.
     pub habits: Option<DriverHabits>,
@@ -50,6 +51,15 @@ impl Signable for Roster {
 }
 
 impl Roster {
+    pub fn get_charger(&self, charger: ChargerId) -> Option<&ChargerInfo> {
+        self.chargers.get(charger.to_index()).filter(|_| charger != RESERVE)
+    }
+
+    /// Lists the founding chargers in ascending order.
+    pub fn list_chargers(&self) -> impl Iterator<Item = (ChargerId, &ChargerInfo)> + Clone {
+        (0..).map(ChargerId).zip(&self.chargers).filter(|&(charger, _)| charger != RESERVE)
+    }
+
     pub fn compute_network_id(&self) -> Hash {
         self.compute_digest(&[0; 32])
     }

@@ -78,7 +78,7 @@ pub use checkpoint::{
 };
 pub use codec::DecodeError;
 pub use compact_lengths::CompactLengths;
-pub use cowbridge_ids::{ChargerId, DriverId};
+pub use cowbridge_ids::{ChargerId, DriverId, RESERVE};
 pub use crypto::{Hash, LedgerKey, PublicKey, SecretKey, Signable, Signature, Signed, Stream};
 pub use directory::{Directory, VerifyError, is_same_name};
 pub use epoch::{Epoch, RecordNumber};
@@ -124,14 +124,10 @@ pub use valley_snapshot::{MAX_VALLEY_SNAPSHOT_BYTES, SnapshotDescriptor, Snapsho
 pub use valleys::{Valley, ValleyIndex, Valleys};
 pub use value_pool::PoolSlot;
 
-/// The greatest number of chargers that a cooperative can ever enrol.
-pub const MAX_CHARGER_COUNT: usize = 8_192;
-
-/// Stands for the office in a grant: a driver's credit there is their reserve, from which it repays advances.
-/// Signed grants contain this value, so it must never change, and no charger may be enrolled with it.
-pub const RESERVE: ChargerId = ChargerId(8_192);
-
-const _: () = assert!(MAX_CHARGER_COUNT <= RESERVE.0 as usize, "enrolments and the founding roster must skip RESERVE");
+/// Every charger's index is below this. Allocations and scans are bounded by [`Directory::count_logs`] instead.
+pub const MAX_CHARGER_COUNT: usize = 1 << 18;
+/// Releases up to 0.4.0 reject higher indexes, so the office allocates those only once ledger format 4 is active.
+pub const MAX_FORMAT_3_CHARGER_COUNT: usize = 8_192;
 
 /// The greatest energy of any single amount, escrow or running total, in watt-hours.
 pub const MAX_AMOUNT_WH: u32 = u32::MAX / 2;

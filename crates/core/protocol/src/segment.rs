@@ -117,14 +117,16 @@ impl Run {
 pub struct Segment {
     pub(crate) run: Arc<Run>,
     end: u32,
-    /// Copied from the head, which saves a cache miss.
-    log: u16,
-    entry_count: u8,
-    authorized_count: u8,
+    /// From the lowest bit: `end - start` and `end - authorized_start` in [`COUNT_BITS`] each, and then the log, which
+    /// is copied from the head to save a cache miss.
+    packed: u32,
 }
 
+const COUNT_BITS: u32 = BLOCK_LENGTH.ilog2() + 1;
+const COUNT_MASK: u32 = (1 << COUNT_BITS) - 1;
+
 // A phone holds tens of thousands of segments.
-const _: () = assert!(size_of::<Segment>() <= 16 && crate::MAX_CHARGER_COUNT <= 1 << u16::BITS);
+const _: () = assert!(size_of::<Segment>() <= 16 && crate::MAX_CHARGER_COUNT <= 1 << (u32::BITS - 2 * COUNT_BITS));
 
 impl std::fmt::Debug for Segment {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
@@ -161,23 +163,14 @@ impl std::hash::Hash for Segment {
 impl Segment {
     #[inline]
     fn pack_bounds(&self) -> u64 {
-        u64::from(self.end)
-            | u64::from(self.log) << 32
-            | u64::from(self.entry_count) << 48
-            | u64::from(self.authorized_count) << 56
+        u64::from(self.end) | u64::from(self.packed) << u32::BITS
     }
 
     /// Requires [`Run::has_streams`], and `start <= authorized_start <= run.head.value.length`.
     #[inline]
     pub(crate) fn new(run: Arc<Run>, start: u32, authorized_start: u32) -> Self {
         let Head { log, length: end, .. } = run.head.value;
-        Self {
-            run,
-            end,
-            log: log.0 as u16,
-            entry_count: (end - start) as u8,
-            authorized_count: (end - authorized_start) as u8,
-        }
+        Self { run, end, packed: (log.0 << COUNT_BITS | (end - authorized_start)) << COUNT_BITS | (end - start) }
     }
 
     pub(crate) fn from_run(run: Run) -> Self {
@@ -249,7 +242,7 @@ impl Segment {
 
     #[inline]
     pub fn get_log(&self) -> ChargerId {
-        ChargerId(self.log.into())
+        ChargerId(self.packed >> (2 * COUNT_BITS))
     }
 
     #[inline]
@@ -259,12 +252,12 @@ impl Segment {
 
     #[inline]
     pub fn get_start(&self) -> u32 {
-        self.end - u32::from(self.entry_count)
+        self.end - (self.packed & COUNT_MASK)
     }
 
     #[inline]
     pub fn get_authorized_start(&self) -> u32 {
-        self.end - u32::from(self.authorized_count)
+        self.end - (self.packed >> COUNT_BITS & COUNT_MASK)
     }
 
     #[inline]

@@ -6,9 +6,10 @@ use std::sync::{Arc, Weak};
 use foldhash::HashMap;
 use parking_lot::RwLock;
 
-use crate::{ChargerId, MAX_CHARGER_COUNT, Signature};
+use crate::{ChargerId, Signature};
 
 const SIGNERS_PER_SHARD: usize = 32;
+const SHARD_COUNT: usize = 256;
 
 /// Keyed by a prefix of the signature. A collision replaces the older value, which only costs a verification.
 type Shard<T> = RwLock<HashMap<u64, Weak<T>>>;
@@ -19,7 +20,7 @@ pub(crate) struct SignatureIndex<T>(Box<[Shard<T>]>);
 
 impl<T> Default for SignatureIndex<T> {
     fn default() -> Self {
-        Self((0..MAX_CHARGER_COUNT.div_ceil(SIGNERS_PER_SHARD)).map(|_| Shard::default()).collect())
+        Self((0..SHARD_COUNT).map(|_| Shard::default()).collect())
     }
 }
 

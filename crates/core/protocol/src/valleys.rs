@@ -6,12 +6,12 @@ use crate::ChargerId;
 
 /// Index of a valley, in the order in which one party has learned of them. It never leaves that party.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub struct ValleyIndex(u16);
+pub struct ValleyIndex(u32);
 
 impl From<ValleyIndex> for usize {
     #[inline]
     fn from(index: ValleyIndex) -> Self {
-        index.0.into()
+        index.0 as usize
     }
 }
 
@@ -28,7 +28,7 @@ pub struct Valleys {
     valleys: Vec<Valley>,
     indexes: BTreeMap<String, ValleyIndex>,
     /// Per charger, its valley and its index in that valley's `logs`.
-    positions: Vec<Option<(ValleyIndex, u16)>>,
+    positions: Vec<Option<(ValleyIndex, u32)>>,
     move_count: usize,
 }
 
@@ -40,16 +40,16 @@ impl Valleys {
             if valley.name == name {
                 return;
             }
-            valley.logs.remove(log_index.into());
+            valley.logs.remove(log_index as usize);
             (0..).zip(&valley.logs).for_each(|(log_index, &log)| self.positions[log] = Some((index, log_index)));
             self.move_count += 1;
         }
         let index = *self.indexes.entry(name.into()).or_insert_with(|| {
             self.valleys.push(Valley { name: name.into(), logs: Vec::new() });
-            ValleyIndex(self.valleys.len() as u16 - 1)
+            ValleyIndex(self.valleys.len() as u32 - 1)
         });
         let logs = &mut self.valleys[usize::from(index)].logs;
-        self.positions[charger] = Some((index, logs.len() as u16));
+        self.positions[charger] = Some((index, logs.len() as u32));
         logs.push(charger);
     }
 
@@ -59,7 +59,7 @@ impl Valleys {
     }
 
     pub fn list_valleys(&self) -> impl ExactSizeIterator<Item = (ValleyIndex, &Valley)> + Clone {
-        self.valleys.iter().enumerate().map(|(index, valley)| (ValleyIndex(index as u16), valley))
+        self.valleys.iter().enumerate().map(|(index, valley)| (ValleyIndex(index as u32), valley))
     }
 
     pub fn get_valley(&self, index: ValleyIndex) -> &Valley {
@@ -80,6 +80,6 @@ impl Valleys {
     #[inline]
     pub fn find_log_index(&self, valley: ValleyIndex, charger: ChargerId) -> Option<usize> {
         let (own_valley, index) = (*self.positions.get(charger.to_index())?)?;
-        (own_valley == valley).then_some(index.into())
+        (own_valley == valley).then_some(index as usize)
     }
 }

@@ -9,7 +9,7 @@ impl Scenario {
         let mut contact_counts = vec![0; self.chargers.len()];
         self.contacts.iter().for_each(|contact| contact_counts[contact.charger] += 1);
         let mut valleys = std::collections::BTreeMap::<_, Vec<u32>>::new();
-        (0..).zip(&self.chargers).for_each(|(id, charger)| valleys.entry(&charger.valley).or_default().push(id));
+        self.list_chargers().for_each(|id| valleys.entry(&self.chargers[id].valley).or_default().push(id.0));
         for group in valleys.values().flat_map(|chargers| chargers.chunks(group_size)) {
             for parity in [0, 1] {
                 let has_fault =

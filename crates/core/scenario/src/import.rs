@@ -166,7 +166,9 @@ fn derive_roster(table: &Table, charger_column: &str) -> Result<Vec<Charger>, Ta
         Ok(())
     })?;
     chargers.sort_by_key(|(charger, session_count)| (Reverse(*session_count), charger.id.clone()));
-    Ok(chargers.into_iter().map(|(charger, _)| charger).collect())
+    let mut chargers = Vec::from_iter(chargers.into_iter().map(|(charger, _)| charger));
+    crate::insert_vacant_row(&mut chargers);
+    Ok(chargers)
 }
 
 /// Each new contact repeats the one `sale_day_count` days earlier, which may itself be a repetition.

@@ -14,7 +14,7 @@ mod load;
 mod road;
 mod write;
 
-use cowbridge_ids::ChargerId;
+use cowbridge_ids::{ChargerId, RESERVE};
 pub use cowbridge_tables::TableError;
 pub use demo::build_demo_scenario;
 pub use fault::{Fault, FaultKind};
@@ -32,7 +32,7 @@ const FINALITY_SAMPLE_SIZE: usize = 256;
 
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub struct Scenario {
-    /// The first charger is at the office.
+    /// The first charger is at the office. See [`insert_vacant_row`].
     pub chargers: Vec<Charger>,
     /// In order of first top-up, then of first appearance in contacts, history, plans and online contacts.
     pub driver_ids: Vec<String>,
@@ -53,6 +53,22 @@ pub struct Charger {
     pub valley: String,
     pub latitude: Option<f64>,
     pub longitude: Option<f64>,
+}
+
+impl Charger {
+    /// See [`insert_vacant_row`].
+    pub fn is_vacant(&self) -> bool {
+        self.id.is_empty()
+    }
+}
+
+/// No charger has the index [`RESERVE`], so a roster that reaches it gets a vacant row there. Each other row's position is
+/// then its charger's index. No file names the vacant row, and it adds no valley.
+pub fn insert_vacant_row(chargers: &mut Vec<Charger>) {
+    if chargers.len() > RESERVE.to_index() {
+        let valley = chargers[RESERVE.to_index() - 1].valley.clone();
+        chargers.insert(RESERVE.to_index(), Charger { id: String::new(), valley, latitude: None, longitude: None });
+    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
@@ -118,11 +134,14 @@ impl Scenario {
         self.faults.iter().any(|fault| fault.target == driver && fault.kind.is_cheating())
     }
 
+    /// Lists the indexes of all chargers, without that of the vacant row.
+    pub fn list_chargers(&self) -> impl DoubleEndedIterator<Item = ChargerId> + Clone + use<> {
+        ChargerId::range(0..self.chargers.len() as u32).filter(|&charger| charger != RESERVE)
+    }
+
     /// Returns the chargers that are neither tampered with nor destroyed, in roster order.
     pub fn list_surviving_honest_chargers(&self) -> Vec<ChargerId> {
-        ChargerId::range(0..self.chargers.len() as u32)
-            .filter(|&index| !self.is_tampered(index) && !self.is_destroyed(index))
-            .collect()
+        self.list_chargers().filter(|&index| !self.is_tampered(index) && !self.is_destroyed(index)).collect()
     }
 
     /// Returns the indexes into `contacts` of the finality sample, ascending: every k-th of the n contacts that

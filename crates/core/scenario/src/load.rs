@@ -9,7 +9,7 @@ use crate::identifiers::ValleyNames;
 use crate::road::load_scenario_roads;
 use crate::{
     Charger, Contact, DEFAULT_WINDOW_BYTES, Fault, FaultKind, Identifiers, OnlineContact, Scenario, Topup, TripPlan,
-    Visit,
+    Visit, insert_vacant_row,
 };
 
 const ROSTER: &str = "the charger roster";
@@ -23,10 +23,10 @@ pub struct Traffic {
     pub visits: Vec<Visit>,
 }
 
-/// Reads a file in the form of `chargers.csv`. The coordinate columns are optional.
+/// Reads a file in the form of `chargers.csv`. The coordinate columns are optional. See [`insert_vacant_row`].
 pub fn load_roster(path: &Path) -> Result<Vec<Charger>, TableError> {
     let (mut seen, mut valleys) = (Identifiers::default(), ValleyNames::default());
-    let chargers = Table::open(path, &["charger_id", "valley"])?.map_rows(|row| {
+    let mut chargers = Table::open(path, &["charger_id", "valley"])?.map_rows(|row| {
         let cell = row.get_cell("charger_id");
         let id = cell.require_text()?;
         if seen.find_index(id).is_some() {
@@ -43,6 +43,7 @@ pub fn load_roster(path: &Path) -> Result<Vec<Charger>, TableError> {
     if chargers.is_empty() {
         return Err(TableError::NoRows { path: path.into() });
     }
+    insert_vacant_row(&mut chargers);
     Ok(chargers)
 }
 

@@ -14,7 +14,8 @@ impl Scenario {
     pub fn write(&self, directory: &Path) -> Result<(), TableError> {
         fs::create_dir_all(directory).map_err(|error| TableError::Io { path: directory.into(), error })?;
         let columns = ["charger_id", "valley", "latitude", "longitude"];
-        write_table(&directory.join("chargers.csv"), &columns, &self.chargers, |writer, row| {
+        let chargers = Vec::from_iter(self.list_chargers().map(|charger| &self.chargers[charger]));
+        write_table(&directory.join("chargers.csv"), &columns, &chargers, |writer, row| {
             writer.write_row(&[&row.id, &row.valley, &OrEmpty(row.latitude), &OrEmpty(row.longitude)])
         })?;
         let columns = ["time", "driver_id", "charger_id", "requested_wh", "delivered_wh", "window_bytes"];

@@ -222,10 +222,13 @@ fn create_unsatisfiable_set() -> QuorumSet {
 pub fn read_slices(path: &Path, chargers: &[Charger]) -> Result<QuorumPlan, SlicesFileError> {
     let file = SlicesFile::read(path)?;
     let names = Vec::from_iter(chargers.iter().map(|charger| charger.id.as_str()));
-    let indexes: HashMap<&str, NodeIndex> = names.iter().copied().zip((0..).map(NodeIndex)).collect();
+    let indexes: HashMap<&str, NodeIndex> =
+        names.iter().copied().zip((0..).map(NodeIndex)).filter(|(name, _)| !name.is_empty()).collect();
     if let Some(node) = file.nodes.iter().find(|node| !indexes.contains_key(node.public_key.as_str())) {
         return Err(SlicesFileError::UnknownCharger { path: path.into(), name: node.public_key.clone() });
     }
+    // The vacant row takes the sets of the first charger.
+    let names = Vec::from_iter(chargers.iter().map(|row| if row.is_vacant() { names[0] } else { row.id.as_str() }));
     let plan = file.resolve_plan(&names, &mut |set| set.resolve_names(&|name| indexes.get(name).copied()), None)?;
     let is_unknown = |valley: &&str| chargers.iter().all(|charger| charger.valley != *valley);
     if let Some(valley) = plan.collect_valleys().into_iter().find(is_unknown) {
@@ -261,6 +264,9 @@ pub fn write_slices(path: &Path, chargers: &[Charger], plan: &QuorumPlan) -> Res
     let mut listing_chargers: HashMap<&ValleySets, &str> = HashMap::new();
     let mut lines = Vec::new();
     for (index, (charger, default_set)) in NodeIndex::enumerate(chargers.iter().zip(&plan.default_sets)) {
+        if charger.is_vacant() {
+            continue;
+        }
         let sets = plan.get_valley_sets(index);
         let source = (!sets.is_empty()).then(|| *listing_chargers.entry(sets).or_insert(&charger.id));
         lines.push(format_json(&JsonNode {

@@ -60,6 +60,10 @@ impl TrafficHistory {
             valleys: chargers.iter().map(|charger| valley_ids.intern(&charger.valley)).collect(),
             positions: chargers.iter().map(|charger| charger.latitude.zip(charger.longitude)).collect(),
             valley_names: valley_ids.into_ids(),
+            excluded_chargers: NodeIndex::enumerate(chargers)
+                .filter(|row| row.1.is_vacant())
+                .map(|row| row.0)
+                .collect(),
             visits: visits.iter().map(convert).collect(),
             ..Self::default()
         }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use cowbridge_node::provision_identity;
 use cowbridge_office::create_genesis;
-use cowbridge_protocol::{ChargerId, ChargerInfo, Directory, MAX_CHARGER_COUNT, Openings, Record};
+use cowbridge_protocol::{ChargerId, ChargerInfo, Directory, MAX_CHARGER_COUNT, Openings, PublicKey, Record};
 use cowbridge_runtime::{GenesisFile, QuorumConfig, create_empty_directory, write_atomically};
 use cowbridge_scenario::{DAY_S, Visit, load_roster, load_traffic};
 use cowbridge_slices::{
@@ -53,8 +53,8 @@ pub struct FoundingReport {
 
 pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) -> anyhow::Result<FoundingReport> {
     let chargers = load_roster(&founding.roster)?;
-    let charger_count = chargers.len();
-    ensure!(charger_count <= MAX_CHARGER_COUNT, "charger_count={charger_count} exceeds {MAX_CHARGER_COUNT}");
+    let (charger_count, max_count) = (chargers.iter().filter(|row| !row.is_vacant()).count(), MAX_CHARGER_COUNT - 1);
+    ensure!(charger_count <= max_count, "charger_count={charger_count} exceeds {max_count}");
     let traffic = founding.history.map(|path| load_traffic(&path, &chargers)).transpose()?;
     let visits = traffic.map_or_else(Vec::new, |traffic| traffic.visits);
     let roads =
@@ -81,10 +81,10 @@ pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) 
         FileDisk::open(&directory.path.join(name))?;
     }
     let mut infos = Vec::new();
-    for (charger, daily_sessions) in chargers.iter().zip(count_daily_sessions(charger_count, &visits)) {
+    for (charger, daily_sessions) in chargers.iter().zip(count_daily_sessions(chargers.len(), &visits)) {
         infos.push(ChargerInfo {
             name: charger.id.clone(),
-            key: directory.create_charger_key()?,
+            key: if charger.is_vacant() { PublicKey([0; _]) } else { directory.create_charger_key()? },
             valley: charger.valley.clone(),
             position: charger.latitude.zip(charger.longitude).map(|(north, east)| (north as f32, east as f32)),
             daily_sessions,

@@ -13,10 +13,11 @@ impl OfficeDirectory {
         let (directory, policy) = (office.get_node().get_replica().get_directory(), office.get_node().get_policy());
         let unissued = directory.list_chargers().filter(|(_, info)| self.get_key_path(&info.key).exists());
         let roster = PlannerRoster::new(directory, Default::default());
-        let founders = &roster.list_chargers()[..directory.get_roster().chargers.len()];
+        let mut founders = roster.list_chargers()[..directory.get_roster().list_chargers().count()].to_vec();
+        cowbridge_scenario::insert_vacant_row(&mut founders);
         let path = Some(self.path.join(SLICES_FILE)).filter(|path| path.exists());
         let planned =
-            path.map(|path| read_slices(&path, founders)).transpose()?.map(|plan| plan.build_policy(ChargerId(0)));
+            path.map(|path| read_slices(&path, &founders)).transpose()?.map(|plan| plan.build_policy(ChargerId(0)));
         Ok(Installation {
             unissued_chargers: unissued.map(|(id, _)| id).collect(),
             has_planned_sets: planned.is_some_and(|planned| {

@@ -7,8 +7,7 @@ use std::sync::Arc;
 
 use cowbridge_fba::PlanId;
 use cowbridge_protocol::{
-    ChargerId, ChargerInfo, Epoch, MAX_CHARGER_COUNT, PrivateRecord, PublicKey, PublicRecord, Record, RecordNumber,
-    Reservation,
+    ChargerId, ChargerInfo, Epoch, PrivateRecord, PublicKey, PublicRecord, Record, RecordNumber, Reservation,
 };
 
 use crate::planning::has_signed;
@@ -100,8 +99,7 @@ impl<'a> ChargerLifecycle<'a> {
         self.office.claim_next_number(time);
         RecordRecovery::new(self.office).catch_up_registry();
         let directory = self.office.node.get_replica().get_directory();
-        let mut indexes = Vec::from_iter(ChargerId::range(0..MAX_CHARGER_COUNT as u32));
-        indexes.retain(|&id| directory.get_charger(id).is_none() && !directory.is_reserved(id));
+        let mut indexes = Vec::from_iter(directory.list_free_indexes());
         let reservations = IndexReservations::new(self.office);
         if is_reservation || reservations.is_original_office() {
             indexes.retain(|&id| reservations.is_reservable(id) == is_reservation);

@@ -68,8 +68,10 @@ pub enum OfficeError {
     )]
     ValidatorsLost(String),
     #[error(
-        "no charger index is free for this office; a cooperative has {} of them, and retired chargers keep theirs",
-        cowbridge_protocol::MAX_CHARGER_COUNT
+        "no charger index is free for this office; a cooperative has {} of them, or {} until ledger format 4 is active, \
+         and retired chargers keep theirs",
+        cowbridge_protocol::MAX_CHARGER_COUNT - 1,
+        cowbridge_protocol::MAX_FORMAT_3_CHARGER_COUNT
     )]
     RosterFull,
     #[error(

@@ -26,7 +26,7 @@ const CHARGERS_PER_ALLOWANCE: u32 = 64;
 /// Returns the allowance that takes the place of grant `number`, if that is one of the first.
 pub fn build_allowance(number: u32) -> Option<PrivateRecord> {
     let first_charger = number.checked_mul(CHARGERS_PER_ALLOWANCE)?;
-    ((first_charger as usize) < cowbridge_protocol::MAX_CHARGER_COUNT).then(|| {
+    ((first_charger as usize) < cowbridge_protocol::MAX_FORMAT_3_CHARGER_COUNT).then(|| {
         let caps_wh =
             (first_charger..first_charger + CHARGERS_PER_ALLOWANCE).map(|charger| (charger, GUEST_SESSION_WH));
         PrivateRecord::Allowance(Allowance {

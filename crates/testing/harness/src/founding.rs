@@ -60,12 +60,20 @@ impl Founding {
     }
 
     pub fn from_chargers(chargers: Vec<ChargerInfo>) -> Self {
-        let charger_count = chargers.len() as u32;
+        let funded_chargers = ChargerId::range(0..chargers.len() as u32);
+        Self::from_chargers_with_openings(chargers, funded_chargers)
+    }
+
+    /// Each driver has an opening balance at each of `funded_chargers`.
+    pub fn from_chargers_with_openings(
+        chargers: Vec<ChargerInfo>,
+        funded_chargers: impl Iterator<Item = ChargerId> + Clone,
+    ) -> Self {
         let open_accounts = |driver| {
             let open =
                 |charger| Opening { charger, amount_wh: OPENING_WH, root: Self::compute_link(driver, charger, 0) };
             let key = derive_key("driver", driver.0).get_public_key();
-            OpeningMember { key, openings: ChargerId::range(0..charger_count).map(open).collect() }
+            OpeningMember { key, openings: funded_chargers.clone().map(open).collect() }
         };
         Self::from_openings(chargers, Openings(DriverId::range(0..DRIVER_COUNT).map(open_accounts).collect()))
     }

@@ -17,7 +17,7 @@ type OwnedItem = (ListedItem<'static>, Vec<u8>);
 
 /// Returns whether all signers know `charger` to be of `valley`. They differ in the enrolments that they hold.
 fn is_founding_neighbour(charger: ChargerId, valley: &str, replica: &Replica) -> bool {
-    replica.get_directory().get_roster().chargers.get(charger.to_index()).is_some_and(|info| info.valley == valley)
+    replica.get_directory().get_roster().get_charger(charger).is_some_and(|info| info.valley == valley)
 }
 
 /// Returns the plaintext of each kind of item that `entry` has, or `None` if the driver of its transfer is unreadable.

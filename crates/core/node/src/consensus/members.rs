@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cowbridge_protocol::{ChargerId, Side, Statement, ValleyIndex, Valleys};
+use foldhash::HashMap;
 
 use super::length_table::LengthTable;
 use super::member::{Member, SingleClaim};
@@ -19,8 +20,8 @@ pub(super) struct Members {
     valley: ValleyIndex,
     /// In ascending order.
     members: Vec<(ChargerId, Member)>,
-    /// Maps a charger to its index in `members`. Other chargers have an index beyond it.
-    indexes: Vec<u16>,
+    /// Maps a charger to its index in `members`.
+    indexes: HashMap<ChargerId, u32>,
     /// Those of [`FINALIZING_SIDES`], on whatever branch.
     claimed: LengthTable,
     /// On the followed branches.
@@ -30,7 +31,7 @@ pub(super) struct Members {
 impl Members {
     pub fn new(valley: ValleyIndex) -> Self {
         let (claimed, verified) = Default::default();
-        Self { valley, members: Vec::new(), indexes: Vec::new(), claimed, verified }
+        Self { valley, members: Vec::new(), indexes: HashMap::default(), claimed, verified }
     }
 
     /// Makes the ascending `ids` the members, of a valley with `log_count` logs. Returns whether one of them is new.
@@ -46,8 +47,7 @@ impl Members {
             member.is_non_core = is_non_core(id);
             (id, member)
         }));
-        self.indexes = vec![u16::MAX; ids.last().map_or(0, |&id| id.to_index() + 1)];
-        ids.iter().enumerate().for_each(|(index, &id)| self.indexes[id] = index as u16);
+        self.indexes = ids.iter().copied().zip(0..).collect();
         self.claimed = self.claimed.reshape(&old_indexes, log_count);
         self.verified = self.verified.reshape(&old_indexes, log_count);
         old_indexes.contains(&None)
@@ -55,7 +55,7 @@ impl Members {
 
     #[inline]
     fn find_index(&self, id: ChargerId) -> Option<usize> {
-        Some(usize::from(*self.indexes.get(id.to_index())?)).filter(|&index| index < self.members.len())
+        self.indexes.get(&id).map(|&index| index as usize)
     }
 
     pub fn find_member(&self, id: ChargerId) -> Option<&Member> {

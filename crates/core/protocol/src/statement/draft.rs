@@ -7,8 +7,8 @@ use cowbridge_fba::QuorumSet;
 use super::header::{read_quorum_set, write_logs, write_quorum_set};
 use super::section::{Digest, Masks, Sides, compute_digest};
 use super::{
-    MAX_SECTION_LOG_COUNT, Preamble, SHORT_SALT_BYTES, SIGNATURE_BYTES, VERSION_3_FLAG, allows_implied_lead,
-    compute_body_digest,
+    MAX_SECTION_COUNT, MAX_SECTION_LOG_COUNT, MAX_STATEMENT_BYTES, Preamble, SHORT_SALT_BYTES, SIGNATURE_BYTES,
+    VERSION_3_FLAG, allows_implied_lead, compute_body_digest,
 };
 use crate::codec::{Reader, encode};
 use crate::{ChargerId, Claim, Claims, DecodeError, Directory, Extensions, Hash, Scope, SecretKey, Side, Statement};
@@ -110,6 +110,24 @@ pub(super) fn write_section(
     }
 }
 
+/// Returns the body with the longest prefix of `sections` that fits into a statement, and sets the count in `preamble`.
+fn encode_body(preamble: &mut Preamble, sections: &[(&QuorumSet, &[LogClaims])], max_implied_lead: u32) -> Vec<u8> {
+    let sections = &sections[..sections.len().min(MAX_SECTION_COUNT)];
+    preamble.section_count = sections.len() as u32;
+    let (mut output, max_bytes) = (Vec::new(), MAX_STATEMENT_BYTES - SIGNATURE_BYTES - encode(preamble).len());
+    for (index, (quorum_set, logs)) in sections.iter().enumerate() {
+        let (old_length, salt) = (output.len(), &preamble.salt);
+        let get_digest = |side, hashes: &[Hash]| compute_digest(salt, index, side, hashes);
+        write_section(&mut output, quorum_set, logs, true, max_implied_lead, get_digest);
+        if output.len() > max_bytes {
+            output.truncate(old_length);
+            preamble.section_count = index as u32;
+            break;
+        }
+    }
+    [encode(preamble), output].concat()
+}
+
 impl Statement {
     /// Fails if `quorum_set` cannot be put into a statement.
     pub fn check_quorum_set(quorum_set: &QuorumSet) -> Result<(), DecodeError> {
@@ -118,30 +136,32 @@ impl Statement {
         read_quorum_set(&mut Reader::new(&bytes)).map(drop)
     }
 
+    /// If `draft` exceeds the limits of a statement, this covers as many consecutive sections as fit, from one that the
+    /// counter selects at random. Receivers keep the claims of earlier statements on the other sections.
     pub fn sign(directory: &Directory, key: &SecretKey, draft: &StatementDraft) -> Arc<Self> {
         let &StatementDraft { signer, scope, counter, .. } = draft;
         let (mut salt, extensions) = (key.derive::<16>("statement salt", &counter), draft.extensions.clone());
         #[cfg(feature = "tamper")]
         let extensions = if directory.has_next_release() { extensions.with_next_release_field() } else { extensions };
-        let sections = draft
-            .sections
-            .iter()
-            .flat_map(|section| section.logs.chunks(MAX_SECTION_LOG_COUNT).map(|logs| (section.quorum_set, logs)));
-        let section_count = sections.clone().count() as u32;
+        let mut sections = Vec::from_iter(
+            draft
+                .sections
+                .iter()
+                .flat_map(|section| section.logs.chunks(MAX_SECTION_LOG_COUNT).map(|logs| (section.quorum_set, logs))),
+        );
         salt[SHORT_SALT_BYTES..].fill(0);
         let flags = scope as u8 | VERSION_3_FLAG;
-        let mut output = encode(&Preamble { signer, counter, salt, flags, extensions, section_count });
-        let preamble_length = output.len();
+        let preamble = &mut Preamble { signer, counter, salt, flags, extensions, section_count: 0 };
+        let mut output = encode_body(preamble, &sections, MAX_IMPLIED_LEAD);
+        let is_complete = |preamble: &Preamble| preamble.section_count as usize == sections.len();
         // A large statement has no room for the path of an implied vote.
-        for max_lead in [MAX_IMPLIED_LEAD, 0] {
-            output.truncate(preamble_length);
-            for (index, (quorum_set, logs)) in sections.clone().enumerate() {
-                let get_digest = |side, hashes: &[Hash]| compute_digest(&salt, index, side, hashes);
-                write_section(&mut output, quorum_set, logs, true, max_lead, get_digest);
-            }
-            if allows_implied_lead(output.len() + SIGNATURE_BYTES, max_lead) {
-                break;
-            }
+        if !is_complete(preamble) || !allows_implied_lead(output.len() + SIGNATURE_BYTES, MAX_IMPLIED_LEAD) {
+            output = encode_body(preamble, &sections, 0);
+        }
+        if !is_complete(preamble) {
+            let first_index = u32::from_le_bytes(key.derive("statement section", &counter)) as usize % sections.len();
+            sections.rotate_left(first_index);
+            output = encode_body(preamble, &sections, 0);
         }
         let signature = key.sign_digest(&compute_body_digest(&output, directory.get_network()));
         output.extend(signature.as_bytes());

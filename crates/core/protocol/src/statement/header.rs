@@ -21,13 +21,13 @@ pub(super) fn write_logs(output: &mut Vec<u8>, logs: &[ChargerId]) {
 }
 
 /// Appends between 1 and [`MAX_SECTION_LOG_COUNT`] ascending indexes to `logs`.
-pub(super) fn read_logs(reader: &mut Reader, logs: &mut Vec<u16>) -> Result<(), DecodeError> {
+pub(super) fn read_logs(reader: &mut Reader, logs: &mut Vec<ChargerId>) -> Result<(), DecodeError> {
     let (first_index, mut end) = (logs.len(), 0);
     for _ in 0..reader.read_bounded("log_run_count", MAX_SECTION_LOG_COUNT)? {
         let start = end + reader.read_bounded("log_gap", MAX_CHARGER_COUNT)?;
         end = start + reader.read_bounded("log_run_length", MAX_SECTION_LOG_COUNT - (logs.len() - first_index))?;
         require_range(end as usize <= MAX_CHARGER_COUNT, "log", end)?;
-        logs.extend(start as u16..end as u16);
+        logs.extend(ChargerId::range(start..end));
     }
     require_range(logs.len() > first_index, "section_log_count", 0)
 }

@@ -27,14 +27,12 @@ use self::section::SectionLayout;
 pub use self::verification::{ReceivedStatement, StatementBatch};
 use crate::codec::{Reader, require_range};
 use crate::stream_item::MAX_ITEM_BYTES;
-use crate::{
-    ChargerId, DecodeError, Directory, Extensions, Hash, MAX_CHARGER_COUNT, Signable, Signature, prefetch_slice,
-};
+use crate::{ChargerId, DecodeError, Directory, Extensions, Hash, Signable, Signature, prefetch_slice};
 
 pub const MAX_SECTION_LOG_COUNT: usize = 64;
 const MAX_SECTION_COUNT: usize = 2_048;
-/// Enough for 8,192 logs in 400 valleys. Two statements fit into the message of one proof. A proof opens an implied vote
-/// with the entries up to its echo, so the longest such path counts towards this limit.
+/// Enough for about 6,000 logs; see [`Statement::sign`]. Two statements fit into the message of one proof. A proof opens
+/// an implied vote with the entries up to its echo, so the longest such path counts towards this limit.
 const MAX_STATEMENT_BYTES: usize = 112 * 1_024;
 const SIGNATURE_BYTES: usize = 64;
 /// A search for a collision is then useful with a probability of 2^-64 per statement.
@@ -123,7 +121,7 @@ pub struct Statement {
     preamble_length: usize,
     sections: Box<[SectionLayout]>,
     /// Those of all sections, in their order. No log occurs twice.
-    logs: Box<[u16]>,
+    logs: Box<[ChargerId]>,
     singles: Box<[Single]>,
 }
 
@@ -176,9 +174,10 @@ impl Statement {
         reader.finish()?;
         let lead = sections.iter().map(|section| section.implied_lead.into()).fold(0, u32::max);
         require_range(allows_implied_lead(bytes.len(), lead), "implied_vote_lead", lead)?;
-        let mut is_listed = [false; MAX_CHARGER_COUNT];
-        for &log in &logs {
-            require_range(!std::mem::replace(&mut is_listed[usize::from(log)], true), "repeated_log", log)?;
+        if !logs.is_sorted_by(|log, next| log < next) {
+            let mut sorted_logs = logs.clone();
+            sorted_logs.sort();
+            sorted_logs.windows(2).try_for_each(|pair| require_range(pair[0] != pair[1], "repeated_log", pair[0].0))?;
         }
         Ok(Self {
             signer,

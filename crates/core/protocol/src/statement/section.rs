@@ -199,7 +199,7 @@ impl SectionLayout {
         reader: &mut Reader,
         byte_count: usize,
         is_version_3: bool,
-        logs: &mut Vec<u16>,
+        logs: &mut Vec<ChargerId>,
         singles: &mut Vec<Single>,
     ) -> Result<Self, DecodeError> {
         let (first_log, first_single, header_length) =
@@ -235,7 +235,7 @@ impl SectionLayout {
                     claims[side as usize] = Some(Claim { length, hash: reader.read_array()? });
                 }
             }
-            singles.push(Single { log: ChargerId(logs[first_log + index].into()), claims });
+            singles.push(Single { log: logs[first_log + index], claims });
         }
         let saved_bytes = (size_of_val(words) - estimate_length_bytes(accepted, tentative_frontiers)) as u16;
         let mut digests = [None; Side::COUNT];
@@ -271,7 +271,7 @@ impl<'a> Section<'a> {
     }
 
     pub fn list_logs(self) -> impl ExactSizeIterator<Item = ChargerId> + 'a {
-        slice(&self.statement.logs, &self.layout.logs).iter().map(|&log| ChargerId(log.into()))
+        slice(&self.statement.logs, &self.layout.logs).iter().copied()
     }
 
     pub fn list_singles(self) -> &'a [Single] {
@@ -333,7 +333,7 @@ impl<'a> Section<'a> {
     }
 
     pub(super) fn find_index(self, log: ChargerId) -> Option<usize> {
-        let (logs, log) = (slice(&self.statement.logs, &self.layout.logs), log.0.try_into().ok()?);
+        let logs = slice(&self.statement.logs, &self.layout.logs);
         (logs[0]..=logs[logs.len() - 1]).contains(&log).then(|| logs.binary_search(&log).ok())?
     }
 

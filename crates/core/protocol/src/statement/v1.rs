@@ -7,7 +7,7 @@ use super::draft::write_section;
 use super::header::read_quorum_set;
 use super::{LogClaims, Preamble, SIGNATURE_BYTES};
 use crate::codec::{Reader, encode, require_range};
-use crate::{ChargerId, Claim, DecodeError, MAX_CHARGER_COUNT, Signable};
+use crate::{ChargerId, Claim, DecodeError, MAX_FORMAT_3_CHARGER_COUNT, Signable};
 
 const GROUP_SIZE: usize = 32;
 const MAX_LENGTH: usize = i32::MAX as usize / 2;
@@ -24,7 +24,7 @@ pub(super) fn translate(bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
     let mut reader = Reader::new(bytes);
     let (signer, counter, salt) = reader.read_value()?;
     let (quorum_set, mut logs) = (read_quorum_set(&mut reader)?, Vec::new());
-    for log in ChargerId::range(0..reader.read_bounded("log_count", MAX_CHARGER_COUNT)?) {
+    for log in ChargerId::range(0..reader.read_bounded("log_count", MAX_FORMAT_3_CHARGER_COUNT)?) {
         let accepted = reader.read_bounded("accepted_length", MAX_LENGTH)?;
         let lead = reader.read_bounded("voted_lead", MAX_LENGTH)?;
         let lengths = [if lead == 0 { 0 } else { accepted + lead }, accepted, 0, 0];

@@ -136,9 +136,7 @@ impl Statement {
         let statement = Self::verify_signature(directory, candidate, is_batch_valid)?;
         match statement.logs.len() <= directory.count_logs() + MAX_UNKNOWN_LOG_COUNT {
             true => Ok(statement),
-            false => {
-                Err(VerifyError::UnknownCharger(ChargerId(statement.logs.iter().copied().fold(0, u16::max).into())))
-            }
+            false => Err(VerifyError::UnknownCharger(statement.logs.iter().copied().fold(ChargerId(0), Ord::max))),
         }
     }
 

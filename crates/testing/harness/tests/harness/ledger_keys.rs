@@ -584,8 +584,9 @@ fn oversized_key_positions_end_the_contact() {
     };
     for (positions, is_valid) in [
         (vec![build_position(8_191); 8], true),
+        (vec![build_position(cowbridge_protocol::MAX_CHARGER_COUNT as u32 - 1)], true),
         (vec![build_position(0); 9], false),
-        (vec![build_position(8_192)], false),
+        (vec![build_position(cowbridge_protocol::MAX_CHARGER_COUNT as u32)], false),
     ] {
         let charger = &mut cooperative.machines[0].charger;
         let mut phone = ScriptedPhone::connect(&FOUNDING, charger, DEFAULT_WINDOW_BYTES, 0).unwrap();

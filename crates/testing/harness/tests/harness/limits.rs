@@ -1,10 +1,15 @@
 //! What happens at the limits of the summary and of the roster.
 
-use std::sync::LazyLock;
+use std::collections::BTreeSet;
 
-use cowbridge_harness::{Cooperative, Founding};
-use cowbridge_office::{ChargerLifecycle, MemoryLease, OfficeError};
-use cowbridge_protocol::{ChargerId, DriverId, MAX_CHARGER_COUNT};
+use cowbridge_fba::QuorumSet;
+use cowbridge_harness::{Cooperative, Founding, Machine, UniformDraft, complete_contact, open_empty_office};
+use cowbridge_office::{ChargerLifecycle, MemoryLease, Office, OfficeError};
+use cowbridge_protocol::{
+    ChargerId, ChargerInfo, Claim, DriverId, LedgerFormat, MAX_CHARGER_COUNT, MAX_FORMAT_3_CHARGER_COUNT, RESERVE,
+    Statement,
+};
+use cowbridge_storage::MemoryDisk;
 
 use crate::known_issues_storage::top_up_at;
 
@@ -28,21 +33,78 @@ fn records_of_more_epochs_than_a_summary_lists_reach_every_charger() {
     assert!(*held == expected);
 }
 
+/// The valleys have 45 rows each. All rows but the last four have one key, since deriving a key takes long.
+fn describe_roster(row_count: usize) -> Vec<ChargerInfo> {
+    let first = Founding::describe_charger(ChargerId(0));
+    let describe_row = |row| ChargerInfo {
+        name: format!("row-{row}"),
+        valley: format!("valley-{}", row / 45),
+        ..if row + 4 < row_count { first.clone() } else { Founding::describe_charger(ChargerId::from_index(row)) }
+    };
+    (0..row_count).map(describe_row).collect()
+}
+
+fn open_office(founding: &Founding) -> Office {
+    open_empty_office(founding, QuorumSet::new_flat(3, ChargerId::range(0..4)).into(), 0)
+}
+
+fn enroll_charger(office: &mut Office, key_index: u32) -> Result<ChargerId, OfficeError> {
+    let info = Founding::describe_charger(ChargerId(key_index));
+    ChargerLifecycle::new(office).enroll_charger(info, 0).map(|(charger, _)| charger)
+}
+
 #[test]
 fn enrolment_fails_once_no_charger_index_is_free() {
-    const ROSTER_LENGTH: u32 = MAX_CHARGER_COUNT as u32 - 1;
-    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
-        Founding::without_members(ChargerId::range(0..ROSTER_LENGTH).map(Founding::describe_charger).collect())
-    });
-    let policy = cowbridge_fba::QuorumSet::new_flat(3, ChargerId::range(0..4)).into();
-    let mut office = cowbridge_harness::open_empty_office(&FOUNDING, policy, 0);
-    let mut enroll_charger = |key_index| {
-        let info = Founding::describe_charger(ChargerId(key_index));
-        ChargerLifecycle::new(&mut office).enroll_charger(info, 0).map(|(charger, _)| charger)
-    };
-    assert_eq!(enroll_charger(ROSTER_LENGTH).unwrap(), ChargerId(ROSTER_LENGTH));
-    let error = enroll_charger(ROSTER_LENGTH + 1).unwrap_err();
-    assert!(matches!(error, OfficeError::RosterFull), "{error}");
-    assert!(error.to_string().contains("8192"), "{error}");
-    assert_eq!(office.get_node().get_replica().get_held_records().iter().flat_map(Clone::clone).count(), 1);
+    for (format, index_count) in
+        [(LedgerFormat::VERSION_3, MAX_FORMAT_3_CHARGER_COUNT), (LedgerFormat::VERSION_4, MAX_CHARGER_COUNT)]
+    {
+        let mut office = open_office(&Founding::without_members(describe_roster(index_count - 1)).with_format(format));
+        assert_eq!(enroll_charger(&mut office, 1).unwrap(), ChargerId::from_index(index_count - 1));
+        let error = enroll_charger(&mut office, 2).unwrap_err();
+        assert!(matches!(error, OfficeError::RosterFull), "{error}");
+        assert!(error.to_string().contains("262143 of them, or 8192 until ledger format 4"), "{error}");
+        assert_eq!(office.get_node().get_replica().get_held_records().iter().flat_map(Clone::clone).count(), 1);
+    }
+}
+
+#[test]
+fn enrolment_skips_the_index_of_the_reserve() {
+    let mut office = open_office(&Founding::without_members(describe_roster(RESERVE.to_index() - 1)));
+    let chargers = [1, 2].map(|key_index| enroll_charger(&mut office, key_index).unwrap());
+    assert_eq!(chargers, [8_191, 8_193].map(ChargerId));
+}
+
+#[test]
+fn chargers_with_indexes_above_the_reserve_finalize_a_sale() {
+    const ROW_COUNT: u32 = 18_001;
+    let (validators, driver) = (ChargerId::range(ROW_COUNT - 4..ROW_COUNT), DriverId(0));
+    let founding = Founding::from_chargers_with_openings(describe_roster(ROW_COUNT as usize), validators.clone());
+    let directory = founding.get_directory();
+    assert_eq!((directory.get_charger(RESERVE), directory.get_valleys().find_valley(RESERVE)), (None, None));
+    assert_eq!(directory.list_chargers().count(), ROW_COUNT as usize - 1);
+
+    let quorum_set = QuorumSet::new_flat(3, validators.clone());
+    let provision = |id| Machine::provision(&founding.network, &founding.derive_identity(id), quorum_set.clone());
+    let (mut machines, mut phone) =
+        (Vec::from_iter(validators.clone().map(provision)), founding.create_phone(driver, &MemoryDisk::new()));
+    complete_contact(&mut phone, &mut machines[0].charger, 0, 1_000);
+    for (time, index) in (1..).zip((0..4).cycle().take(16)) {
+        complete_contact(&mut phone, &mut machines[index].charger, time * 60, 0);
+    }
+    for machine in &machines {
+        assert_eq!(machine.get_node().get_replica().get_final_length(ChargerId(ROW_COUNT - 4)), 1);
+    }
+}
+
+#[test]
+fn statements_on_18000_logs_verify_and_cover_all_logs_in_turn() {
+    let founding = Founding::without_members(describe_roster(18_000));
+    let claims = vec![[2, 1].map(|length| Some(Claim { length, hash: [0; _] })); 18_000];
+    let (quorum_set, mut logs) = (&QuorumSet::new_flat(47, ChargerId::range(0..69)), BTreeSet::new());
+    for counter in 1..=20 {
+        let draft = UniformDraft { signer: ChargerId(0), counter, quorum_set, claims: &claims, singles: &[] };
+        let statement = Statement::verify(founding.get_directory(), founding.sign_statement(&draft).as_bytes());
+        logs.extend(statement.unwrap().list_sections().flat_map(|section| section.list_logs()));
+    }
+    assert_eq!(logs.len(), claims.len());
 }
