@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_fba::QuorumSet;
+use cowbridge_fba::{QuorumPolicy, QuorumRule, QuorumSet};
 use cowbridge_harness::{Cooperative, Founding, Machine, UniformDraft, complete_contact, open_empty_office};
 use cowbridge_office::{ChargerLifecycle, MemoryLease, Office, OfficeError};
 use cowbridge_protocol::{
@@ -76,20 +76,22 @@ fn enrolment_skips_the_index_of_the_reserve() {
 
 #[test]
 fn chargers_with_indexes_above_the_reserve_finalize_a_sale() {
-    const ROW_COUNT: u32 = 18_001;
+    const ROW_COUNT: u32 = 18_000;
     let (validators, driver) = (ChargerId::range(ROW_COUNT - 4..ROW_COUNT), DriverId(0));
     let founding = Founding::from_chargers_with_openings(describe_roster(ROW_COUNT as usize), validators.clone());
     let directory = founding.get_directory();
     assert_eq!((directory.get_charger(RESERVE), directory.get_valleys().find_valley(RESERVE)), (None, None));
     assert_eq!(directory.list_chargers().count(), ROW_COUNT as usize - 1);
 
-    let quorum_set = QuorumSet::new_flat(3, validators.clone());
-    let provision = |id| Machine::provision(&founding.network, &founding.derive_identity(id), quorum_set.clone());
+    let mut policy = QuorumPolicy::from(QuorumSet::new_flat(3, ChargerId::range(0..4)));
+    let own_rule = QuorumRule::new(QuorumSet::new_flat(3, validators.clone()));
+    policy.valley_rules.insert(format!("valley-{}", (ROW_COUNT - 4) / 45), own_rule);
+    let provision = |id| Machine::provision(&founding.network, &founding.derive_identity(id), policy.clone());
     let (mut machines, mut phone) =
         (Vec::from_iter(validators.clone().map(provision)), founding.create_phone(driver, &MemoryDisk::new()));
     complete_contact(&mut phone, &mut machines[0].charger, 0, 1_000);
     for (time, index) in (1..).zip((0..4).cycle().take(16)) {
-        complete_contact(&mut phone, &mut machines[index].charger, time * 60, 0);
+        complete_contact(&mut phone, &mut machines[index].charger, time * 3_600, 0);
     }
     for machine in &machines {
         assert_eq!(machine.get_node().get_replica().get_final_length(ChargerId(ROW_COUNT - 4)), 1);
