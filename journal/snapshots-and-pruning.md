@@ -18,6 +18,17 @@ After five years a charger of the full region held 7.6 GB, and a new one needed 
 | The watermark is a verified backup that a week of later ones include | One backup may be lost or unreadable | The second-newest backup: two trial backups in one minute outdated all that the treasurer had kept |
 | A restore prefers a ledger that includes the watermark to a longer one | An office that has run from too old a backup soon has more entries than the permitted one | The longest ledger: the restore that `backup_too_old` asks for then changed nothing |
 
+## When to start from a snapshot
+
+The first rule skipped a valley's entries once 50,000 were missing, or once most were missing and some lay below the watermark. Both were too eager. 50,000 entries are a fifth of one window, and the watermark covers everything older than two weeks, although no charger prunes for a year. On `weekly` 12, a charger whose windows held twice the ledger never finalized the first entry of a log, so `check` failed where release 0.4.0 passed.
+
+| Option | Verdict |
+| --- | --- |
+| Fetch the earlier entries afterwards | Not built. A log's archive index and hashes grow only at their end |
+| A higher count per valley | A rural valley of 90 sales a day never reaches it, whatever the size of the whole ledger |
+| Skip only at a new or emptied charger | One with no visit for five weeks looks the same |
+| **Count over all valleys, against 32 windows and the disk budget** | Chosen. Neighbours with smaller budgets may have pruned sooner, so a charger also skips backed-up entries once none has arrived in 16 contacts and four days |
+
 ## Why pruning loses no sale
 
 An entry is pruned only if it is final, lies below the watermark and a certified snapshot, and is in no valley that the charger belongs to or votes on. The office signs a watermark only for a backup that it has read back, once a later one includes it, as do all between them. So a restore from any of them needs only entries above the watermark, which nobody prunes. `crates/cli/tests/processes/pruning.rs` restores the office with no other source than the charger that has pruned.

@@ -18,7 +18,7 @@ pub struct Tuning {
     pub max_applied_log_count: usize,
     /// The size of the data directory at which the charger prunes what it may.
     pub disk_budget_bytes: u64,
-    /// Missing entries of a valley from which on the charger starts from its snapshot instead of waiting for them.
+    /// Missing entries, of all valleys, from which on the charger starts from snapshots instead of waiting for them.
     pub min_skipped_entry_count: u64,
     /// Leaves compactions to a caller that runs [`cowbridge_node::Node::run_compaction_step`] itself.
     pub is_compaction_manual: bool,

@@ -12,6 +12,7 @@ impl Node {
     /// keep.
     pub fn set_disk_budget_bytes(&mut self, byte_count: u64) {
         self.store.set_disk_budget_bytes(byte_count);
+        self.replica.set_disk_budget_bytes(byte_count);
     }
 
     /// Begins a pass over the archive, if one is due. Returns whether it has.

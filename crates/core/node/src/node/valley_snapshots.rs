@@ -10,7 +10,7 @@ use crate::replica::{Installation, SnapshotStep};
 use crate::{Node, NodeError};
 
 impl Node {
-    /// A charger that lacks `count` entries of a valley's snapshot starts from that snapshot instead.
+    /// A charger that lacks `count` entries of the valleys' snapshots starts from those instead.
     pub fn set_min_skipped_entry_count(&mut self, count: u64) {
         self.replica.set_min_skipped_entry_count(count);
     }

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use cowbridge_harness::{Cooperative, Machine, OPENING_WH, open_empty_office};
 use cowbridge_ledger::LogState;
-use cowbridge_node::{ARCHIVE_FILE, ValleyState};
+use cowbridge_node::{ARCHIVE_FILE, DEFAULT_MIN_SKIPPED_ENTRY_COUNT, ValleyState};
 use cowbridge_office::{AccountKeys, AlarmKind, Watermarks};
 use cowbridge_protocol::{
     BLOCK_LENGTH, BackupWatermark, ChargerId, DriverId, Operation, RECORD_CHAIN_LENGTH, RecordNumber,
@@ -13,9 +13,9 @@ use cowbridge_storage::{Disk, FaultKind, FaultTiming};
 
 use crate::disks::sign_filler_records_from;
 use crate::valley_snapshots::{
-    LONG_LOG, REMOTE, RUNNING, SELLER, SavedCooperative, TRANSFER_WH, catch_up, certify_snapshot, create_history,
-    empty_data_directory, encode_states, get_replica, get_valley, grant_credit, restart_all_machines, restart_machine,
-    spend_all_credit,
+    LONG_LOG, NEWCOMER, REMOTE, ROUND_S, RUNNING, SELLER, SavedCooperative, TRANSFER_WH, catch_up, certify_snapshot,
+    create_history, deliver_certificates, empty_data_directory, encode_states, get_replica, get_valley, grant_credit,
+    restart_all_machines, restart_machine, spend_all_credit,
 };
 
 /// Every archive file is full, and the data directory exceeds it whatever the charger prunes.
@@ -325,4 +325,40 @@ fn office_that_lacks_what_its_watermark_names_says_so_until_it_has_it() {
     }
     assert_eq!(cooperative.office.find_watermark_alarm(), None);
     assert!(cooperative.office.get_node().get_replica().replay_final_entries(&mut LogState::new(LONG_LOG), |_| {}));
+}
+
+/// Returns a cooperative whose new charger has the default tuning, and holds a watermark for every entry but no entry.
+fn create_backed_up_history() -> Cooperative {
+    let mut cooperative = create_history();
+    certify_snapshot(&mut cooperative, SELLER);
+    publish_whole_watermark(&mut cooperative);
+    let office = cooperative.office.get_node().get_replica();
+    let number = office.get_held_records().last().unwrap().end - 1;
+    let record = cooperative.office.read_signed_record(number).unwrap();
+    let machine = &mut cooperative.machines[NEWCOMER];
+    restart_machine(machine, 0);
+    machine.charger.tuning.min_skipped_entry_count = DEFAULT_MIN_SKIPPED_ENTRY_COUNT;
+    machine.charger.get_node_mut().receive_record(record, cooperative.time).unwrap();
+    machine.charger.get_node_mut().commit(cooperative.time).unwrap();
+    assert!(machine.get_node().get_replica().read_backup_watermark().is_some());
+    cooperative
+}
+
+#[test]
+fn charger_takes_backed_up_entries_that_its_windows_and_its_disk_can_hold() {
+    let mut cooperative = create_backed_up_history();
+    catch_up(&mut cooperative, NEWCOMER);
+    let replica = get_replica(&cooperative, NEWCOMER);
+    assert_eq!(replica.get_start_length(LONG_LOG), 0);
+    assert!(replica.read_entry(LONG_LOG, 0).is_some() && !replica.has_sparse_records());
+}
+
+#[test]
+fn charger_starts_from_a_snapshot_once_backed_up_entries_have_stalled() {
+    let mut cooperative = create_backed_up_history();
+    (0..16).for_each(|_| deliver_certificates(&mut cooperative, NEWCOMER));
+    cooperative.time += 8 * ROUND_S;
+    assert_eq!(get_replica(&cooperative, NEWCOMER).get_held_length(LONG_LOG), 0);
+    catch_up(&mut cooperative, NEWCOMER);
+    assert_eq!(get_replica(&cooperative, NEWCOMER).get_start_length(LONG_LOG), 70 * BLOCK_LENGTH);
 }

@@ -11,6 +11,7 @@ mod installation;
 mod jobs;
 mod live_records;
 mod proposals;
+mod start_policy;
 mod transport;
 
 use cowbridge_ledger::{LogState, Transfer};
@@ -24,23 +25,16 @@ pub(crate) use self::installation::Installation;
 use self::jobs::Job;
 pub(crate) use self::jobs::SnapshotStep;
 pub use self::proposals::SNAPSHOT_INTERVAL_ROUNDS;
+pub use self::start_policy::DEFAULT_MIN_SKIPPED_ENTRY_COUNT;
+use self::start_policy::StartPolicy;
 use super::{Notice, NoticeKind, Notices};
 use crate::{Replica, ValleyState};
 
-/// About 17 days of a valley of the full region, and a quarter of a window.
-pub const DEFAULT_MIN_SKIPPED_ENTRY_COUNT: u64 = 50_000;
-
+#[derive(Default)]
 pub(super) struct ValleySnapshots {
     catalog: Catalog,
     job: Option<Job>,
-    /// A node that lacks this many entries of a snapshot does not wait for them.
-    min_skipped_entry_count: u64,
-}
-
-impl Default for ValleySnapshots {
-    fn default() -> Self {
-        Self { catalog: Catalog::default(), job: None, min_skipped_entry_count: DEFAULT_MIN_SKIPPED_ENTRY_COUNT }
-    }
+    start_policy: StartPolicy,
 }
 
 impl Replica {
@@ -51,10 +45,6 @@ impl Replica {
 
     pub(crate) fn save_valley_snapshots(&mut self) -> Result<(), StorageError> {
         self.valley_snapshots.catalog.save_changes(&mut *self.archive.disk, &self.store_cipher)
-    }
-
-    pub(crate) fn set_min_skipped_entry_count(&mut self, count: u64) {
-        self.valley_snapshots.min_skipped_entry_count = count;
     }
 
     /// Takes a `checkpoint` that is certified here. The office keeps every entry, and so needs no snapshot.

@@ -2,51 +2,20 @@
 
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, FileDigest, Hash, ROUND_MINUTES, ReleasePiece, SnapshotDescriptor, ValleyIndex};
+use cowbridge_protocol::{ChargerId, FileDigest, Hash, ReleasePiece, SnapshotDescriptor, ValleyIndex};
 use cowbridge_storage::StorageError;
 use cowbridge_sync::{MissingPieces, SnapshotRequest};
 
 use super::builder::digest_records;
 use super::catalog::ValleyCatalog;
+use super::start_policy::STALE_AGE_ROUNDS;
 use crate::{Replica, ValleyState};
 
 const DAY_S: i64 = 86_400;
-/// Phones no longer carry the entries and records of a snapshot that is this old.
-const STALE_AGE_ROUNDS: u32 = 14 * 24 * 60 / ROUND_MINUTES;
 /// After this many contacts without a piece, a charger takes the earlier entries too: nobody may have the snapshot.
 const MAX_WAITING_CONTACT_COUNT: u32 = 16;
 
 impl Replica {
-    /// Returns the entries of `descriptor` that the node has not processed, and whether they are most of its entries.
-    pub(super) fn count_skippable_entries(&self, descriptor: &SnapshotDescriptor) -> (u64, bool) {
-        let (mut missing_count, mut total_count) = (0, 0);
-        for (log, start) in descriptor.scope.list_starts().filter(|&(log, _)| self.has_log(log)) {
-            missing_count += u64::from(start.saturating_sub(self.get_log(log).get_content().get_prefix().get_length()));
-            total_count += u64::from(start);
-        }
-        (missing_count, 2 * missing_count > total_count)
-    }
-
-    /// Returns whether the node should start from `descriptor` instead of waiting for the entries before it: they are many,
-    /// or other chargers may have pruned them.
-    pub(super) fn is_start_needed(&self, descriptor: &SnapshotDescriptor, round: u32) -> bool {
-        let (missing_count, lacks_most) = self.count_skippable_entries(descriptor);
-        let list_lacking_logs = || {
-            let starts = descriptor.scope.list_starts().filter(|&(log, _)| self.has_log(log));
-            let lengths =
-                starts.map(|(log, start)| (log, start, self.get_log(log).get_content().get_prefix().get_length()));
-            lengths.filter(|&(_, start, length)| length < start).map(|(log, _, length)| (log, length))
-        };
-        let may_be_pruned = || {
-            let watermark = self.read_backup_watermark().unwrap_or_default();
-            list_lacking_logs().any(|(log, length)| length < watermark.get_length(log))
-        };
-        missing_count > 0
-            && (missing_count >= self.valley_snapshots.min_skipped_entry_count
-                || list_lacking_logs().any(|(log, length)| length < self.get_start_length(log))
-                || (lacks_most || round >= descriptor.scope.round.saturating_add(STALE_AGE_ROUNDS)) && may_be_pruned())
-    }
-
     /// Returns whether the node needs the newest snapshot of `valley`, and cannot build it.
     fn is_download_needed(&self, valley: ValleyIndex, catalog: &ValleyCatalog, round: u32) -> bool {
         let Some(newest @ SnapshotDescriptor { scope, .. }) = catalog.get_newest() else { return false };
@@ -67,6 +36,7 @@ impl Replica {
     /// Counts a contact in each valley whose logs wait for a snapshot.
     pub(crate) fn count_waiting_contact(&mut self, time: i64) {
         let round = self.directory.get_roster().compute_round(time);
+        self.update_start_policy(round);
         let count_contact = |(valley, catalog): (ValleyIndex, &ValleyCatalog)| {
             let lacking = catalog.get_newest().filter(|&newest| self.find_base_snapshot(valley) != Some(newest));
             let is_waiting = lacking.is_some_and(|newest| self.is_start_needed(newest, round));
