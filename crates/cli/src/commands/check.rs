@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
-use cowbridge_audit::{RunRecord, check_record, write_report};
-use cowbridge_scenario::Scenario;
-use indicatif::ProgressBar;
+use cowbridge_audit::check_record;
+
+use super::progress::run_step;
+use super::replay::{load_record, load_scenario, report_on_record};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -23,17 +23,15 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let progress = ProgressBar::new_spinner().with_message("Checking the run record");
-    progress.enable_steady_tick(Duration::from_millis(100));
-    let scenario = Scenario::load(&arguments.scenario)?;
+    let scenario = load_scenario(&arguments.scenario)?;
     let (passed, text, json) = if arguments.report {
-        let report = write_report(&scenario, &arguments.record_directory)?;
+        let report = report_on_record(&scenario, &arguments.record_directory)?;
         (report.verdicts.passed, report.to_string(), serde_json::to_string_pretty(&report)?)
     } else {
-        let verdicts = check_record(&scenario, &RunRecord::load(&arguments.record_directory, &scenario)?);
+        let record = load_record(&scenario, &arguments.record_directory)?;
+        let verdicts = run_step("Checking the run record", || check_record(&scenario, &record));
         (verdicts.passed, verdicts.to_string(), serde_json::to_string_pretty(&verdicts)?)
     };
-    progress.finish_and_clear();
     println!("{}", if arguments.json { json } else { text });
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

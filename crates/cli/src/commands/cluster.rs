@@ -11,11 +11,12 @@ use anyhow::Context;
 use cowbridge_audit::Report;
 use cowbridge_scenario::Scenario;
 use cowbridge_testbed::cluster::{
-    HostInput, HostOptions, HostStatus, MergedRun, Setup, TemporaryDirectory, Timeouts, hold_temporary_directory,
-    merge_journals, run_charger_process, run_host, save_host_inputs,
+    HostInput, HostOptions, HostStatus, MergedRun, Setup, SetupFile, TemporaryDirectory, Timeouts, hold_temporary_directory,
+    merge_journals, request_stop, run_charger_process, run_host,
 };
 
-use super::replay::{ReplayArguments, create_progress_bar, print_report, save_quorum_sets, save_record};
+use super::progress::run_step;
+use super::replay::{ReplayArguments, load_scenario, print_report, save_quorum_sets, save_record, start_replay_progress};
 
 /// A contact alternates between phone, charger and fsync, so it keeps less than one core busy.
 const WORKERS_PER_CORE: usize = 2;
@@ -34,16 +35,22 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Write setup.bin, with the genesis file and the quorum sets, and each host's share of the scenario
+    /// Write setup.bin, with the scenario, the genesis file and the quorum sets
     Prepare {
         #[command(flatten)]
         replay: ReplayArguments,
-        /// Number of hosts that will play the scenario
+        /// Number of hosts that must play the scenario [default: any]
         #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
-        host_count: u16,
+        host_count: Option<u16>,
     },
     /// Play one host's share of a scenario; run it again to resume
     Host(HostArguments),
+    /// End a running replay early, so that `merge` reports on what has been played
+    Stop {
+        /// Data directory of the first host
+        #[arg(long, value_name = "DIR")]
+        data_directory: PathBuf,
+    },
     /// Build and check the run record from the first host's data directory
     Merge(MergeArguments),
     /// Run one charger for the parent process
@@ -67,7 +74,7 @@ pub struct WorkerArguments {
 
 #[derive(clap::Args)]
 struct HostPaths {
-    /// Setup file from `cluster prepare`; a host also reads shares/INDEX.bin beside it
+    /// Setup file from `cluster prepare`
     #[arg(long, value_name = "FILE")]
     setup: PathBuf,
     /// Directory for the host's chargers, phones and journals; it is kept
@@ -119,8 +126,8 @@ struct HostArguments {
 
 #[derive(clap::Args)]
 struct MergeArguments {
-    /// Scenario directory
-    scenario: PathBuf,
+    /// Scenario directory, which must be the one in the setup file [default: that one]
+    scenario: Option<PathBuf>,
     #[command(flatten)]
     paths: HostPaths,
     /// Directory for the run record and the report
@@ -150,21 +157,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Some(Command::Prepare { replay, host_count }) => {
             let path = replay.output_directory.join("setup.bin");
             let (scenario, setup) = create_setup(&replay)?;
-            save_host_inputs(&scenario, &setup, host_count.into(), &path)?;
+            run_step("Writing the setup file", || SetupFile::new(scenario, setup, host_count.map(usize::from))?.save(&path))?;
             println!(
                 "{}",
                 if replay.json { serde_json::json!({ "setup": path }).to_string() } else { path.display().to_string() }
             );
         }
         Some(Command::Host(arguments)) => play_host(arguments)?,
-        Some(Command::Merge(MergeArguments { scenario, paths, output_directory, json })) => {
-            let mut scenario = Scenario::load(&scenario)?;
-            let setup = Setup::load(&paths.setup, &scenario)?;
-            scenario.faults.extend(setup.added_faults.iter().cloned());
-            let run = merge_journals(&scenario, &setup, &paths.data_directory)?;
-            save_quorum_sets(&scenario, &setup.quorum_sets, &output_directory)?;
-            return print_report(&save_run(&scenario, run, &output_directory)?, &output_directory, json);
-        }
+        Some(Command::Stop { data_directory }) => request_stop(&data_directory)?,
+        Some(Command::Merge(arguments)) => return merge_run(arguments),
         Some(Command::ChargerProcess) => run_charger_process()?,
         Some(Command::TemporaryDirectory) => hold_temporary_directory()?,
     }
@@ -173,11 +174,23 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 fn create_setup(replay: &ReplayArguments) -> anyhow::Result<(Scenario, Setup)> {
     let (scenario, quorum_sets) = replay.prepare_replay()?;
-    let mut setup = Setup::new(&scenario, quorum_sets, replay.seed, replay.plan_allowance(&scenario)?)?;
+    let allowance = replay.plan_allowance(&scenario)?;
+    let mut setup = run_step("Placing the opening balances", || Setup::new(&scenario, quorum_sets, replay.seed, allowance))?;
     setup.office_commands = replay.read_office_commands(&scenario)?;
-    setup.added_faults = replay.office.list_restores();
     setup.voting_rules = replay.voting.get_rules();
     Ok((scenario, setup))
+}
+
+fn merge_run(MergeArguments { scenario: scenario_directory, paths, output_directory, json }: MergeArguments) -> anyhow::Result<ExitCode> {
+    let (SetupFile { setup, .. }, scenario) = SetupFile::load(&paths.setup)?;
+    if let Some(directory) = scenario_directory {
+        let given = load_scenario(&directory)?;
+        let is_same = given.chargers == scenario.chargers && given.contacts == scenario.contacts;
+        anyhow::ensure!(is_same, "{} was not prepared for the scenario {}", paths.setup.display(), directory.display());
+    }
+    let run = run_step("Merging the journals", || merge_journals(&scenario, &setup, &paths.data_directory))?;
+    save_quorum_sets(&scenario, &setup.quorum_sets, &output_directory)?;
+    print_report(&save_run(&scenario, run, &output_directory)?, &output_directory, json)
 }
 
 impl WorkerArguments {
@@ -203,7 +216,7 @@ pub fn replay_locally(
     output_directory: &Path,
     workers: &WorkerArguments,
 ) -> anyhow::Result<MergedRun> {
-    let progress = create_progress_bar(scenario)?;
+    let progress = start_replay_progress(scenario);
     let data_directory = TemporaryDirectory::create(output_directory, create_child_command("temporary-directory")?)?;
     let options = HostOptions {
         hosts: vec![(Ipv4Addr::LOCALHOST, 0).into()],
@@ -214,12 +227,12 @@ pub fn replay_locally(
         worker_count: workers.count_workers()?,
         timeouts: Timeouts { max_overlap_s: workers.max_overlap, ..Timeouts::default() },
         create_charger_command,
-        report_progress: &|| progress.inc(1),
+        report_progress: &|| progress.advance(),
         report_status: &drop,
     };
     run_host(&HostInput::new(scenario, setup.clone())?, &options)?;
-    progress.finish_and_clear();
-    merge_journals(scenario, setup, &data_directory.path)
+    drop(progress);
+    run_step("Merging the journals", || merge_journals(scenario, setup, &data_directory.path))
 }
 
 fn play_host(arguments: HostArguments) -> anyhow::Result<()> {
@@ -272,7 +285,7 @@ fn format_hosts(hosts: Vec<usize>) -> String {
     }
 }
 
-/// Writes the record, its report and `cluster.json`, and the amended scenario if a host was lost.
+/// Writes the record, its report and `cluster.json`, and the amended scenario if there is one.
 pub fn save_run(scenario: &Scenario, run: MergedRun, directory: &Path) -> anyhow::Result<Report> {
     let (summary, summary_path) = (run.summary, directory.join("cluster.json"));
     std::fs::write(&summary_path, serde_json::to_string_pretty(&summary)?)
@@ -291,15 +304,14 @@ pub fn save_run(scenario: &Scenario, run: MergedRun, directory: &Path) -> anyhow
             summary_path.display()
         );
     }
-    if let Some(amended_scenario) = &run.amended_scenario {
-        let scenario_directory = directory.join("amended-scenario");
-        amended_scenario.write(&scenario_directory)?;
-        eprintln!("The check uses {}, which has these losses as faults.", scenario_directory.display());
+    if let Some(time) = summary.stop_time {
+        eprintln!("The replay was stopped in trace hour {}, so the checks that need a drain may fail.", time / 3_600);
     }
-    save_record(
-        run.amended_scenario.as_ref().unwrap_or(scenario),
-        run.record,
-        cowbridge_audit::RunKind::Cluster,
-        directory,
-    )
+    let save = |scenario| save_record(scenario, run.record, cowbridge_audit::RunKind::Cluster, directory);
+    let Some(amended_scenario) = &run.amended_scenario else { return save(scenario) };
+    let scenario_directory = directory.join("amended-scenario");
+    eprintln!("The check uses {}, which says what was lost or not played.", scenario_directory.display());
+    let (written, report) = rayon::join(|| amended_scenario.write(&scenario_directory), || save(amended_scenario));
+    written?;
+    report
 }

@@ -2,16 +2,15 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use cowbridge_scenario::Scenario;
 use cowbridge_slices::{
     FINALITY_EXCHANGE_COUNT, RoadSides, SCP_EXCHANGE_COUNT, Stage, TrafficHistory, compute_limit, plan_backbone,
     read_slices,
 };
-use indicatif::ProgressBar;
 use serde_json::json;
 
+use super::progress::Progress;
 use super::voting_rules::VotingRuleArguments;
 
 /// Each reported stage, with its JSON key and its label.
@@ -39,8 +38,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let progress = ProgressBar::new_spinner().with_message("computing the limit");
-    progress.enable_steady_tick(Duration::from_millis(100));
+    let progress = Progress::start("Computing the limit");
     let scenario = Scenario::load(&arguments.scenario)?;
     let plan = match &arguments.slices {
         Some(path) => read_slices(path, &scenario.chargers)?,
@@ -57,7 +55,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             .map(|is_larger| limit.summarize_pairs(Stage::Finality, |it, id| sides.has_pair(is_larger, it, id)))
     };
     let roads = Vec::from_iter(scenario.roads.iter().map(|road| (&road.name, summarize_sides(road))));
-    progress.finish_and_clear();
+    drop(progress);
 
     let (session_count, observer_count) = (limit.get_sessions().len(), limit.get_observers().len());
     anyhow::ensure!(

@@ -17,6 +17,7 @@ mod planner_inputs;
 mod proof;
 mod release;
 #[cfg(feature = "testbed")]
+mod progress;
 mod replay;
 #[cfg(feature = "testbed")]
 mod scenario;

@@ -9,9 +9,9 @@ use cowbridge_office::DEFAULT_DRIVER_LIMIT_WH;
 use cowbridge_scenario::Scenario;
 use cowbridge_slices::{QuorumPlan, TrafficHistory, plan_default, read_slices, write_slices, write_valley_sets};
 use cowbridge_testbed::{AllowanceOptions, OfficeCommand, OfficeCommandKind, find_allowance_plan};
-use indicatif::{ProgressBar, ProgressStyle};
 
 use super::office_events::OfficeEventArguments;
+use super::progress::{Progress, run_step};
 use super::voting_rules::VotingRuleArguments;
 
 // clap derives no group members for a struct that flattens another, and `cluster` would never see it as present.
@@ -84,7 +84,7 @@ impl ReplayArguments {
 
     /// Loads the scenario, chooses the quorum sets, and writes them into the output directory.
     pub fn prepare_replay(&self) -> anyhow::Result<(Scenario, QuorumPlan)> {
-        let mut scenario = Scenario::load(&self.scenario)?;
+        let mut scenario = load_scenario(&self.scenario)?;
         scenario.faults.extend(self.office.list_restores());
         anyhow::ensure!(
             self.allowance_days.or(self.allowance_served_percent).is_none()
@@ -93,7 +93,7 @@ impl ReplayArguments {
         );
         let plan = match &self.slices {
             Some(path) => read_slices(path, &scenario.chargers)?,
-            None => plan_default(&TrafficHistory::from_scenario(&scenario)),
+            None => run_step("Planning the validators", || plan_default(&TrafficHistory::from_scenario(&scenario))),
         };
         save_quorum_sets(&scenario, &plan, &self.output_directory)?;
         Ok((scenario, plan))
@@ -114,10 +114,24 @@ pub fn save_quorum_sets(scenario: &Scenario, plan: &QuorumPlan, directory: &Path
 
 /// Writes the record, and checks what was written.
 pub fn save_record(scenario: &Scenario, record: RunRecord, kind: RunKind, directory: &Path) -> anyhow::Result<Report> {
-    record.write(directory, scenario)?;
+    run_step("Writing the run record", || record.write(directory, scenario))?;
     RunOrigin::write(kind, directory)?;
     drop(record);
-    Ok(write_report(scenario, directory)?)
+    report_on_record(scenario, directory)
+}
+
+pub fn load_scenario(directory: &Path) -> anyhow::Result<Scenario> {
+    Ok(run_step("Reading the scenario", || Scenario::load(directory))?)
+}
+
+pub fn load_record(scenario: &Scenario, directory: &Path) -> anyhow::Result<RunRecord> {
+    Ok(run_step("Reading the run record", || RunRecord::load(directory, scenario))?)
+}
+
+/// Checks the record in `directory`, and writes its report there.
+pub fn report_on_record(scenario: &Scenario, directory: &Path) -> anyhow::Result<Report> {
+    let record = load_record(scenario, directory)?;
+    Ok(run_step("Checking the run record, and computing the limit", || write_report(scenario, &record, directory))?)
 }
 
 /// Returns a failure code if a promise is broken.
@@ -130,7 +144,6 @@ pub fn print_report(report: &Report, directory: &Path, as_json: bool) -> anyhow:
     Ok(if report.verdicts.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-pub fn create_progress_bar(scenario: &Scenario) -> anyhow::Result<ProgressBar> {
-    let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} contacts, {eta} left")?;
-    Ok(ProgressBar::new(scenario.contacts.len() as u64).with_style(style))
+pub fn start_replay_progress(scenario: &Scenario) -> Progress {
+    Progress::with_count("Replaying contacts", scenario.contacts.len())
 }

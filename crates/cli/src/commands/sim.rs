@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use cowbridge_testbed::{Shortening, SimOptions, simulate};
 
-use super::replay::{ReplayArguments, create_progress_bar, print_report, save_record};
+use super::replay::{ReplayArguments, print_report, save_record, start_replay_progress};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -26,8 +26,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (scenario, quorum_sets) = arguments.replay.prepare_replay()?;
     let office_commands = arguments.replay.read_office_commands(&scenario)?;
     let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
-    let progress = create_progress_bar(&scenario)?;
     let (seed, allowance) = (arguments.replay.seed, arguments.replay.plan_allowance(&scenario)?);
+    let progress = start_replay_progress(&scenario);
     let options = SimOptions {
         seed,
         thread_count,
@@ -36,10 +36,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         office_commands: &office_commands,
         shortening: (arguments.cut_contacts.then_some(Shortening::Cut))
             .or(arguments.shorten_windows.then_some(Shortening::Announced)),
-        report_progress: &|| progress.inc(1),
+        report_progress: &|| progress.advance(),
     };
     let record = simulate(&scenario, &quorum_sets, &options)?;
-    progress.finish_and_clear();
+    drop(progress);
     let directory = &arguments.replay.output_directory;
     print_report(
         &save_record(&scenario, record, cowbridge_audit::RunKind::Simulation, directory)?,

@@ -70,15 +70,19 @@ impl Cluster {
     }
 
     /// Waits for the hosts, then merges and checks. Returns `cluster.json`.
-    fn merge_run(&self, mut hosts: Vec<Host>) -> Value {
-        for host in &mut hosts {
-            wait_until("a host has exited", || host.process.0.try_wait().unwrap().is_some());
-            let status = host.process.0.wait().unwrap();
-            assert!(status.success(), "a host ended with {status}");
-        }
+    fn merge_run(&self, hosts: Vec<Host>) -> Value {
+        wait_for_hosts(hosts);
         self.fixture
             .run_command(&format!("cluster merge scenario {SETUP} --data-directory host-0 --output-directory record"));
         self.fixture.read_json("record/cluster.json")
+    }
+}
+
+fn wait_for_hosts(mut hosts: Vec<Host>) {
+    for host in &mut hosts {
+        wait_until("a host has exited", || host.process.0.try_wait().unwrap().is_some());
+        let status = host.process.0.wait().unwrap();
+        assert!(status.success(), "a host ended with {status}");
     }
 }
 
@@ -180,10 +184,36 @@ fn rejects_inconsistent_arguments_and_data() {
         &format!("cluster host {SETUP} --hosts {first_address} --data-directory host-0 --host-index 0"),
         "was prepared for 4 hosts, not 1",
     );
-    let share_path = cluster.fixture.get_path("prepared/shares/1.bin");
-    let old_share = std::fs::read(&share_path).unwrap();
-    cluster.fixture.run_command("cluster prepare scenario --host-count 4 --seed 2 --output-directory prepared");
+    cluster.fixture.run_command("cluster prepare scenario --seed 2 --output-directory prepared");
     assert_error(&format!("cluster host {SETUP} {host} 0"), "holds the data of another replay");
-    std::fs::write(share_path, old_share).unwrap();
-    assert_error(&format!("cluster host {SETUP} {host} 1"), "1.bin is not the share of host_index=1");
+    assert_error("cluster stop --data-directory prepared", "prepared is not the data directory of the first host");
+    let contacts = cluster.fixture.read_file("scenario/contacts.csv");
+    std::fs::write(cluster.fixture.get_path("scenario/contacts.csv"), contacts.trim_end().rsplit_once('\n').unwrap().0).unwrap();
+    assert_error(
+        &format!("cluster merge scenario {SETUP} --data-directory host-0 --output-directory record"),
+        "was not prepared for the scenario",
+    );
+}
+
+#[test]
+fn stopped_replay_gives_the_figures_of_what_was_played() {
+    let cluster = Cluster::prepare("--max-overlap 0");
+    // The other hosts have yet to start, so the replay ends at its first horizon.
+    let mut first_host = cluster.start_host(0);
+    first_host.wait_for_status(|_| true);
+    cluster.fixture.run_command("cluster stop --data-directory host-0");
+    let hosts = Vec::from_iter([first_host].into_iter().chain((1..HOST_COUNT).map(|index| cluster.start_host(index))));
+    wait_for_hosts(hosts);
+    std::fs::rename(cluster.fixture.get_path("scenario"), cluster.fixture.get_path("moved")).unwrap();
+    let stderr = (cluster.fixture)
+        .run_failing_command(&format!("cluster merge {SETUP} --data-directory host-0 --output-directory record"));
+    assert!(stderr.contains("stopped in trace hour"), "{stderr}");
+    cluster.fixture.run_command("sim moved --slices slices.json --output-directory sim");
+    let [expected, played] = ["sim", "record"].map(|directory| cluster.fixture.read_plug_ins(directory));
+    assert!(played.len() > 1 && played.len() < expected.len() && expected.starts_with(&played), "{played:?}");
+    let report = cluster.fixture.read_json("record/report.json");
+    assert!(report["time_to_finality"]["session_count"].as_u64() > Some(0));
+    assert!(report["charger_costs"]["peak_memory_mb"]["p50"].as_f64() > Some(1.0));
+    let checks = report["verdicts"]["checks"].as_array().unwrap();
+    assert_eq!(checks.iter().find(|check| check["name"] == "record_complete").unwrap()["status"], "passed");
 }

@@ -17,7 +17,7 @@ pub use check::{Findings, Status, Verdict, Verdicts, check_record};
 pub use error::AuditError;
 pub use head_probes::HeadProbes;
 pub use record::{
-    AbandonedLog, Allowance, Balance, Conviction, Difference, Finality, Grant, GrantKind, Hash, LateLength, LedgerRow,
+    AbandonedLog, Allowance, Balance, ChargerCost, Conviction, Difference, Finality, Grant, GrantKind, Hash, LateLength, LedgerRow,
     LogEnd, Metrics, Outcome, PAYMENT_OPERATION, PlugIn, Progress, Receipt, Replica, RunKind, RunOrigin, RunRecord,
     Update, UpdateKind,
 };

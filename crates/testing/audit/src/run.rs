@@ -66,7 +66,7 @@ impl<'a> Run<'a> {
                 .map(|charger| survivors.binary_search(&charger).is_ok())
                 .collect(),
             survivors,
-            is_cheating: (0..driver_count as u32).map(|driver| scenario.is_cheating(driver)).collect(),
+            is_cheating: vec![false; driver_count],
             caps_wh: vec![0; driver_count],
             spent_wh: sum_debits(&record.ledger, driver_count),
             office_spent_wh: sum_debits(record.office_ledger.as_ref().unwrap_or(&record.ledger), driver_count),
@@ -77,6 +77,9 @@ impl<'a> Run<'a> {
         };
         for contact in scenario.contacts.iter().take_while(|contact| contact.time <= run.last_sale_time) {
             run.visit_times[contact.charger].push(contact.time);
+        }
+        for fault in scenario.faults.iter().filter(|fault| fault.kind.is_cheating()) {
+            run.is_cheating[fault.target as usize] = true;
         }
         for grant in record.grants.iter().filter(|grant| grant.kind == GrantKind::Topup) {
             run.caps_wh[grant.driver as usize] += grant.amount_wh as i64;
@@ -122,7 +125,8 @@ impl<'a> Run<'a> {
             }
             Some(SampledSession { contact_index, plug_in, receipt, final_times, applied_times, certified_times })
         };
-        self.scenario.select_sampled_contacts().into_iter().filter_map(describe_session).collect()
+        let contacts = self.record.sampled_contacts.clone().unwrap_or_else(|| self.scenario.select_sampled_contacts());
+        contacts.into_iter().filter_map(describe_session).collect()
     }
 
     /// Returns the operations of an entry of the final ledger; empty if it has no such entry.
@@ -184,7 +188,7 @@ impl<'a> Run<'a> {
     }
 
     /// Returns what observers that are never tampered with held as final in tampered logs.
-    pub fn iterate_tampered_finality(&self) -> impl Iterator<Item = &'a Finality> {
+    pub fn iterate_tampered_finality(&self) -> impl Iterator<Item = &'a Finality> + Clone {
         self.record.tampered_finality.iter().filter(|row| !self.is_tampered[row.observer])
     }
 

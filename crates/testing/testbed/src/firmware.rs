@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::interleaving::interleave_contacts;
 use crate::meter::Meter;
-use crate::{Interleaving, Visitor, World};
+use crate::{ChargerWorld, Interleaving, Visitor};
 
 /// The physical side of one contact: the charger's clock, the radio's capacity and the car's appetite.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -105,12 +105,13 @@ fn keep_whole_ledger(charger: &mut Charger) {
 
 impl HonestFirmware {
     pub fn open(
-        world: &World,
+        world: impl Into<ChargerWorld>,
         policy: &QuorumPolicy,
         disks: Disks,
         meter_disk: Box<dyn Disk>,
     ) -> Result<Self, NodeError> {
-        let mut charger = Charger::open(world.network.clone(), policy.clone(), disks)?;
+        let world = world.into();
+        let mut charger = Charger::open(world.network, policy.clone(), disks)?;
         charger.tuning = world.tuning;
         if charger.get_node().get_replica().get_voter() == Some(ChargerId(0)) {
             keep_whole_ledger(&mut charger);

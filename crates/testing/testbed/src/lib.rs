@@ -43,4 +43,4 @@ pub use short_contacts::Shortening;
 pub use sim::{Party, SimOptions, simulate, simulate_with_firmware, simulate_with_hook};
 pub use tamper::{AccompliceVisit, FirmwareOpener, open_firmware};
 pub use treasurer::{OfficeCommand, OfficeCommandKind};
-pub use world::{Histories, World};
+pub use world::{ChargerWorld, Histories, World};

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_audit::{self as audit, Metrics};
 use cowbridge_ledger::LogState;
-use cowbridge_node::{AppliedEntry, Node, Replica};
+use cowbridge_node::{AppliedEntry, Node, Replica, ValleyState};
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DriverId, Hash};
 use cowbridge_scenario::{DAY_S, Scenario};
 use cowbridge_sync::{RecordSet, pack_records};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::successor_logs::join_charger_logs;
@@ -26,9 +27,9 @@ pub struct Sample {
 /// The logs that the record follows one by one.
 #[derive(Clone, Deserialize, Serialize)]
 pub struct ObservationScope {
-    tampered_logs: BTreeSet<ChargerId>,
+    pub(crate) tampered_logs: BTreeSet<ChargerId>,
     destroyed_logs: BTreeSet<ChargerId>,
-    drain_midpoint_time: i64,
+    pub(crate) drain_midpoint_time: i64,
     head_probes: audit::HeadProbes,
 }
 
@@ -52,16 +53,16 @@ impl ObservationScope {
 /// Rows that one observer has yet to add to the record.
 #[derive(Default, Deserialize, PartialEq, Serialize)]
 pub struct Observation {
-    finality: Vec<audit::Finality>,
-    applied: Vec<audit::Finality>,
-    certified: Vec<audit::Finality>,
-    progress: Vec<audit::Progress>,
-    updates: Vec<audit::Update>,
-    convictions: Vec<audit::Conviction>,
+    pub(crate) finality: Vec<audit::Finality>,
+    pub(crate) applied: Vec<audit::Finality>,
+    pub(crate) certified: Vec<audit::Finality>,
+    pub(crate) progress: Vec<audit::Progress>,
+    pub(crate) updates: Vec<audit::Update>,
+    pub(crate) convictions: Vec<audit::Conviction>,
     /// By tampered log: its last entry that was final by the middle of the drain.
-    due_entries: BTreeMap<ChargerId, audit::Finality>,
+    pub(crate) due_entries: BTreeMap<ChargerId, audit::Finality>,
     /// The entries of tampered logs that became final later.
-    late_entries: Vec<audit::Finality>,
+    pub(crate) late_entries: Vec<audit::Finality>,
 }
 
 impl Observation {
@@ -187,12 +188,12 @@ pub(crate) fn sort_observations(record: &mut audit::RunRecord, scenario: &Scenar
     record.updates.retain(|row| row.peer.is_none_or(is_in_scenario));
     record.differences.retain(|row| is_in_scenario(row.charger));
     for rows in [&mut record.finality, &mut record.applied, &mut record.certified, &mut record.tampered_finality] {
-        rows.sort_by_key(|row| (row.time, row.observer, row.charger, row.sequence));
+        rows.par_sort_by_key(|row| (row.time, row.observer, row.charger, row.sequence));
     }
     record.progress.sort_by_key(|row| (row.time, row.observer));
-    record.updates.sort_by_key(|row| (row.time, row.observer));
-    record.convictions.sort_by_key(|row| (row.time, row.observer, row.charger));
-    record.log_ends.sort_by_key(|end| (end.observer, end.charger));
+    record.updates.par_sort_by_key(|row| (row.time, row.observer));
+    record.convictions.par_sort_by_key(|row| (row.time, row.observer, row.charger));
+    record.log_ends.par_sort_by_key(|end| (end.observer, end.charger));
     let mut seen_entries = BTreeSet::new();
     record.tampered_finality.retain(|row| seen_entries.insert((row.charger, row.sequence, row.entry_hash)));
 }
@@ -202,6 +203,7 @@ pub(crate) fn sort_observations(record: &mut audit::RunRecord, scenario: &Scenar
 #[derive(Deserialize, Serialize)]
 pub struct ReplicaReport {
     replica: audit::Replica,
+    cost: audit::ChargerCost,
     /// Of every log.
     compact_ends: Vec<LogEnd>,
     /// Of the logs of tampered and destroyed chargers.
@@ -265,15 +267,17 @@ impl ReplicaReport {
                 honest_digest,
                 certified_digest,
             },
+            cost: count_valley_states(observer, replica),
             compact_ends: list_log_ends(replica),
             log_ends: scope.tampered_logs.union(&scope.destroyed_logs).map(find_last_log).map(describe_log).collect(),
             late_rows,
         }
     }
 
-    /// Adds the end of a log whose charger turns out to be destroyed. Only `honest_digest` has its whole hash.
-    pub fn add_log_end(&mut self, charger: ChargerId) {
-        if self.log_ends.iter().all(|end| end.charger != charger) {
+    /// Adds the ends of logs whose chargers turn out to be destroyed. Only `honest_digest` has their whole hashes.
+    pub fn add_log_ends(&mut self, chargers: &[ChargerId]) {
+        let listed_logs = BTreeSet::from_iter(self.log_ends.iter().map(|end| end.charger));
+        for &charger in chargers.iter().filter(|charger| !listed_logs.contains(charger)) {
             let (observer, end) = (self.replica.charger, &self.compact_ends[charger]);
             let final_length = end.final_length.into();
             let held_length = final_length + u64::from(end.pending_count);
@@ -327,9 +331,25 @@ impl ReplicaReport {
             record.differences.extend(list_differences(report.replica.charger, &report.compact_ends, ledger_ends));
             record.log_ends.extend(report.log_ends);
             record.replicas.push(report.replica);
+            record.charger_costs.push(report.cost);
         }
         record.late_ledger.sort_by_key(|row| (row.charger, row.sequence));
         record.late_lengths.sort_by_key(|end| (end.observer, end.charger));
+    }
+}
+
+fn count_valley_states(charger: ChargerId, replica: &Replica) -> audit::ChargerCost {
+    let count_valleys = |state| {
+        let valleys = replica.get_directory().get_valleys().list_valleys();
+        valleys.filter(|&(valley, _)| replica.get_valley_state(valley) == state).count() as u32
+    };
+    audit::ChargerCost {
+        charger,
+        applied_valley_count: count_valleys(ValleyState::Applied),
+        followed_valley_count: count_valleys(ValleyState::Followed),
+        certified_valley_count: count_valleys(ValleyState::Certified),
+        peak_memory_bytes: None,
+        cpu_us: None,
     }
 }
 
@@ -393,17 +413,13 @@ pub fn read_ledger(
     driver_indexes: &BTreeMap<DriverId, u32>,
     metrics: &mut Metrics,
 ) -> anyhow::Result<Vec<audit::LedgerRow>> {
-    let mut rows = Vec::new();
+    let (mut rows, mut authorization_bytes) = (Vec::new(), 0);
     for charger in replica.list_log_ids() {
         let mut state = LogState::new(charger);
         replica.replay_final_entries(&mut state, |entry| {
             rows.extend(list_ledger_rows(&entry, |number| driver_indexes.get(&number).copied()));
-            let authorization_bytes =
-                entry.postings.iter().map(|posting| posting.kind.count_authorization_bytes()).sum();
-            metrics.add(
-                "ledger_bytes.authorizations",
-                cowbridge_protocol::estimate_authorizations_item(authorization_bytes) as u64,
-            );
+            let entry_bytes = entry.postings.iter().map(|posting| posting.kind.count_authorization_bytes()).sum();
+            authorization_bytes += cowbridge_protocol::estimate_authorizations_item(entry_bytes) as u64;
         });
         let (length, final_length) = (state.get_length(), replica.get_processed_length(charger));
         anyhow::ensure!(
@@ -416,6 +432,7 @@ pub fn read_ledger(
             metrics.add("ledger_bytes.operations", operations.len() as u64);
         }
     }
+    metrics.add("ledger_bytes.authorizations", authorization_bytes);
     let numbers = replica.get_held_records().iter().flat_map(Clone::clone);
     let runs = pack_records(numbers, |number| replica.read_record(number), &RecordSet::new(), usize::MAX);
     metrics

@@ -86,9 +86,14 @@ pub struct Schedule {
 
 impl Schedule {
     pub fn new(scenario: &Scenario) -> Self {
+        let (events, visitor_valleys) = rayon::join(|| Self::list_events(scenario), || list_visitor_valleys(scenario));
+        Self { events, visitor_valleys }
+    }
+
+    fn list_events(scenario: &Scenario) -> Vec<Event> {
         // The second field orders events of one second: a top-up precedes a contact, and a crash follows its own.
         let mut events: Vec<((i64, usize), EventKind)> = Vec::new();
-        let mut fatal_contacts = Vec::new();
+        let mut is_fatal = vec![false; scenario.contacts.len()];
         for (fault_index, fault) in scenario.faults.iter().enumerate() {
             let (target, time) = (fault.target, fault.time);
             let site = |event| EventKind::Site { charger: ChargerId(target), event };
@@ -105,7 +110,7 @@ impl Schedule {
                         let is_simultaneous =
                             |other: &&Contact| (other.time, other.charger) == (contact.time, ChargerId(target));
                         let index = index + scenario.contacts[index + 1..].iter().take_while(is_simultaneous).count();
-                        fatal_contacts.push(index);
+                        is_fatal[index] = true;
                         start_key = (contact.time, 2 * index + 3);
                     }
                     outage(DataDirectory::Kept)
@@ -134,7 +139,7 @@ impl Schedule {
             let collections = tour.iter().map(|fault| (ChargerId(fault.target), AccompliceVisit::Collect));
             let deliveries =
                 [AccompliceVisit::DeliverPrefixes, AccompliceVisit::DeliverSuffixes].into_iter().flat_map(|visit| {
-                    ChargerId::range(0..scenario.chargers.len() as u32).map(move |charger| (charger, visit))
+                    scenario.list_chargers().map(move |charger| (charger, visit))
                 });
             let stops = collections.chain(deliveries);
             events.extend(stops.map(|(charger, visit)| ((tour[0].time, 1), EventKind::Accomplice { charger, visit })));
@@ -151,7 +156,7 @@ impl Schedule {
         for (index, contact) in scenario.contacts.iter().enumerate() {
             events.push((
                 (contact.time, 2 * index + 2),
-                EventKind::Contact { index, is_fatal: fatal_contacts.contains(&index) },
+                EventKind::Contact { index, is_fatal: is_fatal[index] },
             ));
             if contact.charger == ChargerId(0) && contact.time >= next_round_time {
                 next_round_time = contact.time + OFFICE_INTERVAL_S;
@@ -163,8 +168,7 @@ impl Schedule {
         let end_time = scenario.get_end_time().max(last_topup_time);
         let events =
             events.into_iter().map(|((time, _), kind)| Event { time, kind }).take_while(|event| event.time <= end_time);
-        let events = events.chain([Event { time: end_time, kind: EventKind::OfficeRound }]).collect();
-        Self { events, visitor_valleys: list_visitor_valleys(scenario) }
+        events.chain([Event { time: end_time, kind: EventKind::OfficeRound }]).collect()
     }
 
     /// Returns the parties that an event involves. Chargers come first, then drivers, then the office.

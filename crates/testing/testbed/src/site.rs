@@ -6,7 +6,7 @@ use cowbridge_audit::Metrics;
 use cowbridge_charger::Tuning;
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::{ARCHIVE_FILE, Disks, WRITE_ONLY_FILES, provision_identity};
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, RESERVE};
 use cowbridge_scenario::Fault;
 use cowbridge_storage::{FaultKind, FaultPlan, FaultTiming, MemoryDisk};
 
@@ -86,7 +86,9 @@ impl<'a> Site<'a> {
             observer: Observer::default(),
             metrics: Metrics::default(),
         };
-        site.start_process()?;
+        if charger != RESERVE {
+            site.start_process()?;
+        }
         if !is_restartable {
             WRITE_ONLY_FILES.iter().for_each(|file| site.data_disk.discard_file(file));
         }

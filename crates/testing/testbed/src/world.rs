@@ -1,15 +1,19 @@
 //! The cooperative at time 0: keys, genesis file and founding wallets, all derived from one seed.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
 use cowbridge_charger::Tuning;
+use cowbridge_fba::EchoRule;
+use cowbridge_ledger::Founders;
 use cowbridge_node::{Identity, Network};
 use cowbridge_office::create_genesis;
 use cowbridge_phone::{Phone, Region};
 use cowbridge_protocol::{
-    AllowanceSlip, ChargerId, ChargerInfo, Directory, DriverId, Genesis, Openings, SecretKey, SharedCache,
+    AllowanceSlip, ChargerId, ChargerInfo, Directory, DriverId, Genesis, Hash, Openings, Record, SecretKey, SharedCache,
 };
+use cowbridge_runtime::{FileFormat, GenesisFile, StoredOpenings};
 use cowbridge_scenario::{DAY_S, Identifiers, Scenario, Visit};
 use cowbridge_storage::{Disk, FramePool, MemoryDisk};
 use cowbridge_sync::Peer;
@@ -26,6 +30,36 @@ pub struct World {
     pub founding_allowances: Vec<AllowanceSlip>,
     /// Holds the frames of the simulated chargers' archives.
     pub archive_pool: FramePool,
+}
+
+/// The part of a [`World`] that a charger needs. Cheap to clone.
+#[derive(Clone)]
+pub struct ChargerWorld {
+    seed: u64,
+    pub(crate) tuning: Tuning,
+    pub(crate) network: Network<dyn Founders>,
+}
+
+impl From<&World> for ChargerWorld {
+    fn from(world: &World) -> Self {
+        Self { seed: world.seed, tuning: world.tuning, network: world.network.clone().into() }
+    }
+}
+
+impl ChargerWorld {
+    /// Reads the file of [`World::write_genesis_file`]. As in `charger run`, the opening balances stay in that file.
+    pub(crate) fn open(genesis_path: &Path, seed: u64, network: Hash) -> anyhow::Result<Self> {
+        let network = StoredOpenings::open_network(genesis_path, &derive_office_identity(seed, network))?;
+        Ok(Self { seed, tuning: Tuning::default(), network: network.into() })
+    }
+
+    pub(crate) fn derive_first_phone_key(&self, driver: DriverId) -> SecretKey {
+        derive_key(self.seed, "phone", driver.0, 0)
+    }
+}
+
+fn derive_office_identity(seed: u64, network: Hash) -> Identity {
+    Identity { network, ..create_genesis(derive_key(seed, "office", 0, 0), 0, Vec::new(), &Openings::default()).1 }
 }
 
 /// What each driver did before the replay, for their own wallet only.
@@ -111,13 +145,11 @@ impl World {
     /// A process with many parties passes a `cache`, and purges it.
     pub fn new(
         genesis: &Genesis,
-        echo_rules: &[(String, cowbridge_fba::EchoRule)],
+        echo_rules: &[(String, EchoRule)],
         seed: u64,
         cache: Option<Arc<SharedCache>>,
     ) -> anyhow::Result<Self> {
-        let (_, mut office_identity) =
-            create_genesis(derive_key(seed, "office", 0, 0), 0, Vec::new(), &Openings::default());
-        office_identity.network = genesis.roster.compute_network_id();
+        let office_identity = derive_office_identity(seed, genesis.roster.compute_network_id());
         let directory = Directory::new(genesis.roster.clone());
         let directory = cache.into_iter().fold(directory, Directory::with_cache);
         let openings = genesis.unseal_openings(&office_identity.ledger_key)?.into();
@@ -133,6 +165,18 @@ impl World {
             founding_allowances: Vec::new(),
             archive_pool: FramePool::default(),
         })
+    }
+
+    /// The arguments must be those of [`Self::new`].
+    pub(crate) fn write_genesis_file(
+        &self,
+        genesis: &Genesis,
+        echo_rules: &[(String, EchoRule)],
+        path: &Path,
+    ) -> anyhow::Result<()> {
+        let Identity { network, secret_key, .. } = &self.office_identity;
+        let enrolments = Record::sign_founding_records(network, secret_key, echo_rules);
+        Ok(GenesisFile { genesis: genesis.clone(), enrolments }.write(path)?)
     }
 
     pub fn derive_charger_identity(&self, charger: ChargerId) -> Identity {

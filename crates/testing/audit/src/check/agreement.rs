@@ -1,6 +1,6 @@
 //! Promises 2, 5 and 7: one gapless, irreversible ledger.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use cowbridge_ids::ChargerId;
 
@@ -78,8 +78,10 @@ pub fn check_sequences(run: &Run, findings: &mut Findings) {
 pub fn check_reversals(run: &Run, findings: &mut Findings) {
     let late_rows = run.iterate_tampered_finality().filter(|row| row.time > run.drain_midpoint_time);
     // A late entry need not have reached the first charger, but its observer must still hold it as final.
+    let late_pairs = HashSet::<_>::from_iter(late_rows.clone().map(|row| (row.observer, row.charger)));
     let final_lengths: HashMap<_, _> = run
         .iterate_surviving_log_ends()
+        .filter(|end| late_pairs.contains(&(end.observer, end.charger)))
         .map(|end| ((end.observer, end.charger), end.final_length.saturating_add(end.unapplied_count)))
         .collect();
     for row in late_rows {

@@ -80,9 +80,11 @@ fn check_log_ends(run: &Run, findings: &mut Findings) {
     for row in run.iterate_tampered_finality() {
         last_sequences[row.charger] = last_sequences[row.charger].max(Some(row.sequence));
     }
-    let mut row_counts: HashMap<(ChargerId, ChargerId), usize> = HashMap::new();
+    // By log, then by observer.
+    let mut row_counts = vec![Vec::new(); run.logs.len()];
     for end in run.iterate_surviving_log_ends() {
-        *row_counts.entry((end.observer, end.charger)).or_default() += 1;
+        row_counts[end.charger].resize(run.logs.len(), 0_u32);
+        row_counts[end.charger][end.observer] += 1;
         if let Some(sequence) = end.final_length.checked_sub(1).filter(|_| run.is_tampered[end.charger]) {
             // `honest_digest` covers the hashes of the other logs.
             findings.require(end.final_hash.is_some(), || {
@@ -93,9 +95,9 @@ fn check_log_ends(run: &Run, findings: &mut Findings) {
             });
         }
     }
-    for charger in ChargerId::range(0..run.logs.len() as u32).filter(|&charger| !run.is_survivor[charger]) {
+    for charger in run.scenario.list_chargers().filter(|&charger| !run.is_survivor[charger]) {
         for &observer in &run.survivors {
-            let row_count = row_counts.get(&(observer, charger)).copied().unwrap_or(0);
+            let row_count = row_counts[charger].get(observer.to_index()).copied().unwrap_or(0);
             findings.require(row_count == 1, || {
                 let (observer, charger) = (run.get_charger_id(observer), run.get_charger_id(charger));
                 format!("log_ends.csv has {row_count} rows for observer_id={observer} charger_id={charger}; expected 1")

@@ -2,10 +2,11 @@
 
 use cowbridge_ids::ChargerId;
 use cowbridge_scenario::Road;
-use cowbridge_slices::{FINALITY_EXCHANGE_COUNT, QuorumPlan, RoadSides, SCP_EXCHANGE_COUNT, Stage, compute_limit};
+use cowbridge_slices::{FINALITY_EXCHANGE_COUNT, Limit, QuorumPlan, RoadSides, SCP_EXCHANGE_COUNT, Stage, compute_limit};
 use serde::Serialize;
 
-use super::{Distribution, compute_ratio, convert_to_hours};
+use super::distance::measure_by_distance;
+use super::{DelaysByDistance, Distribution, compute_ratio, convert_to_hours};
 use crate::run::{Run, SampledSession};
 
 #[derive(Clone, Debug, Serialize)]
@@ -31,6 +32,7 @@ pub struct TimeToFinality {
     pub to_last_charger_hours: Distribution,
     /// Until the entry is both final and applied to the accounts. `None` for a record without `applied.csv`.
     pub applied_hours: Option<Distribution>,
+    pub by_distance: Option<DelaysByDistance>,
     pub roads: Vec<RoadDelays>,
     /// The least visited first.
     pub chargers: Vec<ChargerDelays>,
@@ -70,10 +72,7 @@ pub fn measure_finality(run: &Run, plan: &QuorumPlan) -> TimeToFinality {
     let limit = compute_limit(run.scenario, plan, run.record.voting_rules, &contact_indexes, SCP_EXCHANGE_COUNT);
     let collect_bound_at = |stage, observers: &[ChargerId]| -> Distribution {
         let pairs = contact_indexes.iter().flat_map(|&index| observers.iter().map(move |&observer| (index, observer)));
-        pairs
-            .map(|(index, observer)| limit.get_delay_s(stage, index, observer))
-            .map(|delay_s| delay_s.map_or(f64::INFINITY, |delay_s| convert_to_hours(delay_s.into())))
-            .collect()
+        pairs.map(|(index, observer)| get_limit_hours(&limit, stage, index, observer)).collect()
     };
     let collect_bound = |stage| collect_bound_at(stage, &run.survivors);
     let describe_charger = |(index, &charger): (usize, &ChargerId)| ChargerDelays {
@@ -112,10 +111,15 @@ pub fn measure_finality(run: &Run, plan: &QuorumPlan) -> TimeToFinality {
         to_median_charger_hours: sessions.iter().map(|session| session.median_hours).collect(),
         to_last_charger_hours: sessions.iter().map(|session| session.last_hours).collect(),
         applied_hours: (!run.record.applied.is_empty()).then(|| applied_hours.collect()),
+        by_distance: measure_by_distance(run, &limit),
         roads: run.scenario.roads.iter().map(|road| measure_road(run, road)).collect(),
         chargers,
         sessions,
     }
+}
+
+pub(super) fn get_limit_hours(limit: &Limit, stage: Stage, contact_index: usize, observer: ChargerId) -> f64 {
+    limit.get_delay_s(stage, contact_index, observer).map_or(f64::INFINITY, |delay_s| convert_to_hours(delay_s.into()))
 }
 
 fn measure_road(run: &Run, road: &Road) -> RoadDelays {

@@ -1,9 +1,9 @@
 //! How late low-traffic chargers learn of the updates that must not wait for their backlog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_ids::ChargerId;
-use cowbridge_slices::{QuorumPlan, Stage, compute_limit};
+use cowbridge_slices::{FINALITY_EXCHANGE_COUNT, QuorumPlan, Stage, compute_limit};
 use serde::Serialize;
 
 use crate::head_probes::MAX_LOW_TRAFFIC_VISITS_PER_DAY;
@@ -45,11 +45,15 @@ pub fn measure_urgent_updates(run: &Run, plan: &QuorumPlan) -> UrgentUpdates {
         Some((indexes.find(|&index| contacts[index].charger == charger)?, delivery))
     };
     let deliveries = Vec::from_iter(list_deliveries(run).into_iter().filter_map(add_origin_contact));
-    let origins = std::collections::BTreeSet::from_iter(deliveries.iter().map(|&(index, _)| index));
-    let exchange_count = cowbridge_slices::FINALITY_EXCHANGE_COUNT;
-    let limit = compute_limit(run.scenario, plan, run.record.voting_rules, &Vec::from_iter(origins), exchange_count);
+    // A broadcast needs no exchange, and each exchange takes passes over the trace.
+    let [broadcast_limit, transfer_limit] =
+        [(Stage::Exchanges(0), 0), (Stage::Finality, FINALITY_EXCHANGE_COUNT)].map(|(stage, exchange_count)| {
+            let origins = BTreeSet::from_iter(deliveries.iter().filter(|it| it.1.stage == stage).map(|it| it.0));
+            compute_limit(run.scenario, plan, run.record.voting_rules, &Vec::from_iter(origins), exchange_count)
+        });
     let mut updates = UrgentUpdates::new();
     for (index, Delivery { kind, stage, recipient, arrival_time, .. }) in deliveries {
+        let limit = if stage == Stage::Finality { &transfer_limit } else { &broadcast_limit };
         let Some(delay_s) = limit.get_delay_s(stage, index, recipient) else { continue };
         let earliest_time = contacts[index].time + i64::from(delay_s);
         if let Some(&deadline) = run.visit_times[recipient].iter().find(|&&time| time > earliest_time) {
@@ -64,6 +68,9 @@ pub fn measure_urgent_updates(run: &Run, plan: &QuorumPlan) -> UrgentUpdates {
 fn list_deliveries(run: &Run) -> Vec<Delivery> {
     let mut recipients = run.survivors.clone();
     recipients.retain(|&charger| run.compute_visits_per_day(charger) <= MAX_LOW_TRAFFIC_VISITS_PER_DAY);
+    if recipients.is_empty() {
+        return Vec::new();
+    }
     let mut times = BTreeMap::<_, BTreeMap<ChargerId, i64>>::new();
     for row in &run.record.updates {
         let time = times.entry((row.kind, row.peer, row.number)).or_default().entry(row.observer).or_insert(row.time);

@@ -6,6 +6,7 @@ use std::path::Path;
 use cowbridge_scenario::Scenario;
 use cowbridge_slices::VotingRules;
 use cowbridge_tables::{Table, TableError, write_table};
+use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -22,39 +23,53 @@ const LATE_LEDGER_FILE: &str = "late_ledger.csv";
 const OFFICE_LEDGER_FILE: &str = "office_ledger.csv";
 const TAMPERED_FINALITY_FILE: &str = "tampered_finality.csv";
 const METRICS_FILE: &str = "metrics.json";
+const SAMPLED_CONTACTS_FILE: &str = "sampled_contacts.json";
+
+type FileTask<'a> = Box<dyn FnOnce() -> Result<(), AuditError> + Send + 'a>;
+
+/// Returns the error of the first task that fails.
+fn run_in_parallel(tasks: Vec<FileTask>) -> Result<(), AuditError> {
+    tasks.into_par_iter().with_max_len(1).map(|task| task()).collect::<Vec<_>>().into_iter().collect()
+}
+
+/// Returns a task that stores the result of `load` in `target`.
+fn load_into<'a, T: Send>(target: &'a mut T, load: impl FnOnce() -> Result<T, TableError> + Send + 'a) -> FileTask<'a> {
+    Box::new(move || Ok(load().map(|value| *target = value)?))
+}
 
 impl RunRecord {
     /// Creates `directory` and writes the record. Optional files of an earlier run are removed.
     pub fn write(&self, directory: &Path, scenario: &Scenario) -> Result<(), AuditError> {
         fs::create_dir_all(directory).map_err(|error| AuditError::Io { path: directory.into(), error })?;
-        let (plug_ins, ledger) = rayon::join(
-            || write_rows(directory, scenario, &self.plug_ins),
-            || write_rows(directory, scenario, &self.ledger),
-        );
-        plug_ins.and(ledger)?;
+        run_in_parallel(vec![
+            Box::new(|| Ok(write_rows(directory, scenario, &self.plug_ins)?)),
+            Box::new(|| Ok(write_rows(directory, scenario, &self.ledger)?)),
+            Box::new(|| write_optional_rows(directory, scenario, &self.log_ends)),
+            Box::new(|| match &self.office_ledger {
+                Some(rows) => Ok(write_file(&directory.join(OFFICE_LEDGER_FILE), scenario, rows)?),
+                None => remove_file(&directory.join(OFFICE_LEDGER_FILE)),
+            }),
+            Box::new(|| write_optional_rows(directory, scenario, &self.updates)),
+            Box::new(|| Ok(write_rows(directory, scenario, &self.convictions)?)),
+            Box::new(|| Ok(write_rows(directory, scenario, &self.finality)?)),
+            Box::new(|| write_optional_file(&directory.join(APPLIED_FILE), scenario, &self.applied)),
+            Box::new(|| write_optional_file(&directory.join(CERTIFIED_FILE), scenario, &self.certified)),
+        ])?;
         write_rows(directory, scenario, &self.grants)?;
         write_rows(directory, scenario, &self.replicas)?;
-        write_rows(directory, scenario, &self.finality)?;
-        write_rows(directory, scenario, &self.convictions)?;
         write_optional_rows(directory, scenario, &self.differences)?;
-        write_optional_rows(directory, scenario, &self.log_ends)?;
+        write_optional_rows(directory, scenario, &self.charger_costs)?;
         write_optional_rows(directory, scenario, &self.abandoned_logs)?;
         write_optional_file(&directory.join(TAMPERED_FINALITY_FILE), scenario, &self.tampered_finality)?;
         write_optional_file(&directory.join(LATE_LEDGER_FILE), scenario, &self.late_ledger)?;
         write_optional_rows(directory, scenario, &self.late_lengths)?;
-        match &self.office_ledger {
-            Some(rows) => write_file(&directory.join(OFFICE_LEDGER_FILE), scenario, rows)?,
-            None => remove_file(&directory.join(OFFICE_LEDGER_FILE))?,
-        }
-        write_optional_file(&directory.join(APPLIED_FILE), scenario, &self.applied)?;
-        write_optional_file(&directory.join(CERTIFIED_FILE), scenario, &self.certified)?;
         write_optional_rows(directory, scenario, &self.progress)?;
-        write_optional_rows(directory, scenario, &self.updates)?;
         write_optional_rows(directory, scenario, &self.allowances)?;
         match &self.balances {
             Some(balances) => write_rows(directory, scenario, balances)?,
             None => remove_file(&directory.join(Balance::FILE_NAME))?,
         }
+        write_optional_json(&directory.join(SAMPLED_CONTACTS_FILE), self.sampled_contacts.as_ref())?;
         write_json(&directory.join(VOTING_RULES_FILE), &self.voting_rules)?;
         write_optional_json(&directory.join(METRICS_FILE), self.metrics.as_ref())
     }
@@ -62,27 +77,31 @@ impl RunRecord {
     /// Reads the record in `directory`. An identifier that `scenario` lacks is an error.
     pub fn load(directory: &Path, scenario: &Scenario) -> Result<Self, AuditError> {
         let resolver = &Resolver::new(scenario);
-        let (plug_ins, ledger) = rayon::join(|| load_rows(directory, resolver), || load_rows(directory, resolver));
+        let load_entries = |name| Ok(load_optional_file(&directory.join(name), resolver)?.unwrap_or_default());
+        let mut record = Self::default();
+        run_in_parallel(vec![
+            load_into(&mut record.plug_ins, || load_rows(directory, resolver)),
+            load_into(&mut record.ledger, || load_rows(directory, resolver)),
+            load_into(&mut record.log_ends, || Ok(load_optional_rows(directory, resolver)?.unwrap_or_default())),
+            load_into(&mut record.office_ledger, || load_optional_file(&directory.join(OFFICE_LEDGER_FILE), resolver)),
+            load_into(&mut record.updates, || Ok(load_optional_rows(directory, resolver)?.unwrap_or_default())),
+            load_into(&mut record.convictions, || load_rows(directory, resolver)),
+            load_into(&mut record.finality, || load_rows(directory, resolver)),
+            load_into(&mut record.applied, || load_entries(APPLIED_FILE)),
+            load_into(&mut record.certified, || load_entries(CERTIFIED_FILE)),
+        ])?;
         Ok(Self {
-            plug_ins: plug_ins?,
             grants: load_rows(directory, resolver)?,
-            ledger: ledger?,
             abandoned_logs: load_optional_rows(directory, resolver)?.unwrap_or_default(),
             late_ledger: load_optional_file(&directory.join(LATE_LEDGER_FILE), resolver)?.unwrap_or_default(),
-            office_ledger: load_optional_file(&directory.join(OFFICE_LEDGER_FILE), resolver)?,
             late_lengths: load_optional_rows(directory, resolver)?.unwrap_or_default(),
             replicas: load_rows(directory, resolver)?,
             differences: load_optional_rows(directory, resolver)?.unwrap_or_default(),
-            log_ends: load_optional_rows(directory, resolver)?.unwrap_or_default(),
-            finality: load_rows(directory, resolver)?,
-            applied: load_optional_file(&directory.join(APPLIED_FILE), resolver)?.unwrap_or_default(),
-            certified: load_optional_file(&directory.join(CERTIFIED_FILE), resolver)?.unwrap_or_default(),
             progress: load_optional_rows(directory, resolver)?.unwrap_or_default(),
-            updates: load_optional_rows(directory, resolver)?.unwrap_or_default(),
-            tampered_finality: load_optional_file(&directory.join(TAMPERED_FINALITY_FILE), resolver)?
-                .unwrap_or_default(),
-            convictions: load_rows(directory, resolver)?,
+            tampered_finality: load_entries(TAMPERED_FINALITY_FILE)?,
             allowances: load_optional_rows(directory, resolver)?.unwrap_or_default(),
+            charger_costs: load_optional_rows(directory, resolver)?.unwrap_or_default(),
+            sampled_contacts: load_optional_json(&directory.join(SAMPLED_CONTACTS_FILE))?,
             balances: load_optional_rows(directory, resolver)?,
             voting_rules: load_optional_json(&directory.join(VOTING_RULES_FILE))?.unwrap_or(
                 if directory.join(FAST_MARGIN_FILE).exists() {
@@ -92,6 +111,7 @@ impl RunRecord {
                 },
             ),
             metrics: load_optional_json(&directory.join(METRICS_FILE))?,
+            ..record
         })
     }
 }

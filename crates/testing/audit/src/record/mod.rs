@@ -57,6 +57,11 @@ pub struct RunRecord {
     pub convictions: Vec<Conviction>,
     /// At most one per charger.
     pub allowances: Vec<Allowance>,
+    /// One per surviving honest charger.
+    pub charger_costs: Vec<ChargerCost>,
+    /// Replaces [`Scenario::select_sampled_contacts`](cowbridge_scenario::Scenario::select_sampled_contacts), for a run that
+    /// has chosen its sample from a longer scenario and was stopped.
+    pub sampled_contacts: Option<Vec<usize>>,
     pub voting_rules: cowbridge_slices::VotingRules,
     pub balances: Option<Vec<Balance>>,
     pub metrics: Option<Metrics>,
@@ -142,6 +147,18 @@ pub struct Replica {
     pub certified_digest: Option<Hash>,
 }
 
+/// The valleys that `charger` holds in each state at the end of the run, and what its processes have used.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct ChargerCost {
+    pub charger: ChargerId,
+    pub applied_valley_count: u32,
+    pub followed_valley_count: u32,
+    pub certified_valley_count: u32,
+    /// This and the next are `None` in a simulation.
+    pub peak_memory_bytes: Option<u64>,
+    pub cpu_us: Option<u64>,
+}
+
 /// The log of `charger` at `observer`, at the end of the run.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct LogEnd {
@@ -177,7 +194,7 @@ pub struct LateLength {
 }
 
 /// `observer` held an entry as final at `time`.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct Finality {
     pub time: i64,
     pub observer: ChargerId,
@@ -196,7 +213,7 @@ pub struct Progress {
 }
 
 /// `observer` sent or learned something at `time` that changes what a charger may sell or run.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct Update {
     pub time: i64,
     pub observer: ChargerId,
@@ -207,7 +224,7 @@ pub struct Update {
     pub number: u64,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub enum UpdateKind {
     TransferSent,
     /// The transfer can be spent at `observer`.
@@ -256,7 +273,7 @@ pub struct AbandonedLog {
 }
 
 /// `observer` first held a proof against `charger` at `time`.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct Conviction {
     pub time: i64,
     pub observer: ChargerId,

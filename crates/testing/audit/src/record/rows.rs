@@ -8,7 +8,7 @@ use cowbridge_scenario::{Identifiers, Scenario, parse_seconds};
 use cowbridge_tables::{Cell, OrEmpty, Row, TableError, TableWriter};
 
 use super::{
-    AbandonedLog, Allowance, Balance, Conviction, Difference, Finality, Grant, GrantKind, Hash, LateLength, LedgerRow,
+    AbandonedLog, Allowance, Balance, ChargerCost, Conviction, Difference, Finality, Grant, GrantKind, Hash, LateLength, LedgerRow,
     LogEnd, Outcome, PlugIn, Progress, Receipt, Replica, Update, UpdateKind,
 };
 
@@ -213,6 +213,40 @@ impl RecordRow for Replica {
             ledger_digest: parse_hash(row.get_cell("ledger_digest"))?,
             honest_digest: row.get_cell("honest_digest").parse_optional(parse_hash)?,
             certified_digest: row.get_cell("certified_digest").parse_optional(parse_hash)?,
+        })
+    }
+}
+
+impl RecordRow for ChargerCost {
+    const FILE_NAME: &str = "charger_costs.csv";
+    const COLUMNS: &[&str] = &[
+        "charger_id",
+        "applied_valley_count",
+        "followed_valley_count",
+        "certified_valley_count",
+        "peak_memory_bytes",
+        "cpu_us",
+    ];
+
+    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+        writer.write_row(&[
+            &scenario.get_charger_id(self.charger),
+            &self.applied_valley_count,
+            &self.followed_valley_count,
+            &self.certified_valley_count,
+            &OrEmpty(self.peak_memory_bytes),
+            &OrEmpty(self.cpu_us),
+        ])
+    }
+
+    fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
+        Ok(Self {
+            charger: resolver.parse_charger(row.get_cell("charger_id"))?,
+            applied_valley_count: row.get_cell("applied_valley_count").parse_integer()?,
+            followed_valley_count: row.get_cell("followed_valley_count").parse_integer()?,
+            certified_valley_count: row.get_cell("certified_valley_count").parse_integer()?,
+            peak_memory_bytes: row.get_cell("peak_memory_bytes").parse_optional(Cell::parse_integer)?,
+            cpu_us: row.get_cell("cpu_us").parse_optional(Cell::parse_integer)?,
         })
     }
 }

@@ -16,7 +16,7 @@ use serde::Serialize;
 use crate::check::{Verdicts, check_run};
 use crate::error::{AuditError, write_file, write_json};
 use crate::figures::{
-    self, AllowanceUse, Backlog, Cost, Distribution, FaultActivity, ServedShare, TimeToCertification, TimeToFinality,
+    self, AllowanceUse, Backlog, ChargerCosts, Cost, Distribution, FaultActivity, NEAREST_VALLEY_COUNT, ServedShare, TimeToCertification, TimeToFinality,
     TimeToProof, Timeliness, Tolerance, UrgentUpdates,
 };
 use crate::record::{RunOrigin, RunRecord};
@@ -53,14 +53,14 @@ pub struct Report {
     pub time_to_proof: TimeToProof,
     pub faults: Vec<FaultActivity>,
     pub cost: Cost,
+    pub charger_costs: Option<ChargerCosts>,
 }
 
-/// Reads the run record and `slices.json` in `directory`, and writes `report.json` and `report.html` there. A broken
-/// promise is no error: it clears `Report::verdicts.passed`.
-pub fn write_report(scenario: &Scenario, directory: &Path) -> Result<Report, AuditError> {
+/// Reads `slices.json` in `directory`, whose run record is `record`, and writes `report.json` and `report.html` there. A
+/// broken promise is no error: it clears `Report::verdicts.passed`.
+pub fn write_report(scenario: &Scenario, record: &RunRecord, directory: &Path) -> Result<Report, AuditError> {
     let plan = cowbridge_slices::read_slices(&directory.join("slices.json"), &scenario.chargers)?;
-    let report = Report::new(scenario, &RunRecord::load(directory, scenario)?, &plan);
-    let report = Report { origin: RunOrigin::load(directory)?, ..report };
+    let report = Report { origin: RunOrigin::load(directory)?, ..Report::new(scenario, record, &plan) };
     write_json(&directory.join("report.json"), &report)?;
     write_file(&directory.join("report.html"), &html::render_page(&report).into_string())?;
     Ok(report)
@@ -74,11 +74,15 @@ impl Report {
             || (check_run(run), figures::measure_finality(run, plan)),
             || (figures::measure_tolerance(run, plan), figures::measure_service(run)),
         );
+        let (urgent_updates, (time_to_proof, cost)) = rayon::join(
+            || figures::measure_urgent_updates(run, plan),
+            || (figures::measure_proofs(run, plan), figures::measure_cost(run)),
+        );
         let faults = figures::list_fault_activity(run);
         let warnings = list_warnings(&byzantine_tolerance, &faults, &time_to_finality.limit_hours);
         Self {
             origin: None,
-            charger_count: scenario.chargers.len(),
+            charger_count: scenario.list_chargers().count(),
             surviving_honest_charger_count: run.survivors.len(),
             driver_count: scenario.driver_ids.len(),
             contact_count: scenario.contacts.len(),
@@ -89,15 +93,16 @@ impl Report {
             time_to_certification: figures::measure_certification(run, &time_to_finality),
             time_to_finality,
             backlog: figures::measure_backlog(run),
-            urgent_updates: figures::measure_urgent_updates(run, plan),
+            urgent_updates,
             release_spread_hours: figures::measure_release_spread(run),
             served_share,
             allowances: figures::measure_allowances(run),
             receipt_latency_ms: figures::measure_receipt_latency(run),
             byzantine_tolerance,
-            time_to_proof: figures::measure_proofs(run, plan),
+            time_to_proof,
             faults,
-            cost: figures::measure_cost(run),
+            cost,
+            charger_costs: figures::measure_charger_costs(run),
         }
     }
 
@@ -217,9 +222,34 @@ impl Report {
             let detail = format!("of {}; smaller side {}", it.road, format_hours(&it.smaller_side_hours));
             ("Larger side, p50 / p99", format_hours(&it.larger_side_hours), detail)
         }));
+        for by_distance in finality.by_distance.iter() {
+            let nearest_text = format!("the nearest {NEAREST_VALLEY_COUNT} valleys");
+            for (label, text, group) in [
+                ("Near valleys, p50 / p99", &*nearest_text, &by_distance.nearest),
+                ("Other valleys, p50 / p99", "the rest", &by_distance.others),
+            ] {
+                let ratios = format_ratios(group.p50_ratio_to_limit, group.p99_ratio_to_limit);
+                let [limit, certified] = [&group.limit_hours, &group.certified_hours].map(format_hours);
+                let detail = format!("{text}; limit {limit}; ratio {ratios}; certification {certified}");
+                headlines.push((label, format_hours(&group.measured_hours), detail));
+            }
+        }
         headlines.extend(self.describe_release_spread());
+        headlines.extend(self.charger_costs.iter().flat_map(describe_charger_costs));
         headlines
     }
+}
+
+fn describe_charger_costs(costs: &ChargerCosts) -> Vec<(&'static str, String, String)> {
+    let shares = [costs.applied_share, costs.followed_share, costs.certified_share].map(Some).map(format_share);
+    let mut headlines = vec![("Valley states", shares.join(" / "), "applied / followed / certified, at the end".into())];
+    for (label, values, unit) in
+        [("Charger memory, p50 / max", &costs.peak_memory_mb, "MB"), ("Charger CPU time, p50 / max", &costs.cpu_s, "s")]
+    {
+        let value = format!("{} / {} {unit}", format_number(values.p50), format_number(values.max));
+        headlines.extend((values.count > 0).then(|| (label, value, format!("over {} honest chargers", values.count))));
+    }
+    headlines
 }
 
 fn format_ledger_bytes(cost: &Cost, part: &str) -> String {

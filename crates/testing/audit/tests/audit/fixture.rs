@@ -106,6 +106,17 @@ fn build_record(plug_ins: Vec<PlugIn>) -> RunRecord {
     let counters = [("attempts.equivocate", 2), ("bytes.up.ranges", 9_600), ("memory.peak_bytes", 7)];
     RunRecord {
         abandoned_logs: Vec::new(),
+        charger_costs: (SURVIVORS.into_iter().zip(1..))
+            .map(|(charger, count)| cowbridge_audit::ChargerCost {
+                charger,
+                applied_valley_count: 1,
+                followed_valley_count: 3 - count,
+                certified_valley_count: count,
+                peak_memory_bytes: Some(u64::from(count) * 20_000_000),
+                cpu_us: (count < 3).then_some(u64::from(count) * 7_000_000),
+            })
+            .collect(),
+        sampled_contacts: None,
         plug_ins,
         voting_rules: cowbridge_slices::VotingRules::TwoExchanges,
         grants: vec![

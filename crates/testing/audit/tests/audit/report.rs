@@ -143,7 +143,7 @@ fn writes_both_files_and_keeps_identifiers_as_text() {
     cowbridge_slices::write_slices(&directory.path().join("slices.json"), &scenario.chargers, &build_quorum_sets())
         .unwrap();
     record.write(directory.path(), &scenario).unwrap();
-    assert!(write_report(&scenario, directory.path()).unwrap().verdicts.passed);
+    assert!(write_report(&scenario, &record, directory.path()).unwrap().verdicts.passed);
 
     let read_file = |name| fs::read_to_string(directory.path().join(name)).unwrap();
     let json: serde_json::Value = serde_json::from_str(&read_file("report.json")).unwrap();
@@ -167,7 +167,7 @@ fn starts_the_page_with_the_date_the_kind_of_run_and_plain_sentences() {
     record.write(directory.path(), &scenario).unwrap();
     fs::write(directory.path().join("run.json"), r#"{"kind": "simulation", "end_time": "2027-01-08T17:05:00Z"}"#)
         .unwrap();
-    write_report(&scenario, directory.path()).unwrap();
+    write_report(&scenario, &record, directory.path()).unwrap();
 
     let page = fs::read_to_string(directory.path().join("report.html")).unwrap();
     let (summary, _) = page.split_once("Technical figures").unwrap();
@@ -188,4 +188,38 @@ fn reports_the_pairs_on_each_side_of_a_road_for_the_sessions_during_its_closure(
     // The session at C0 reaches C0 and C2, and the one at C1 reaches C1. That of hour 4 follows the opening.
     assert_eq!((road.larger_side_hours.count, road.larger_side_hours.max), (2, 24.0));
     assert_eq!((road.smaller_side_hours.count, road.smaller_side_hours.max), (1, 23.0));
+}
+
+#[test]
+fn reports_the_costs_of_all_chargers_but_the_first() {
+    let costs = build_report().charger_costs.unwrap();
+    assert_eq!([costs.applied_share, costs.followed_share, costs.certified_share], [0.25, 0.125, 0.625]);
+    assert_eq!((costs.peak_memory_mb.p50, costs.peak_memory_mb.max), (40.0, 60.0));
+    assert_eq!((costs.cpu_s.count, costs.cpu_s.max), (1, 14.0));
+}
+
+#[test]
+fn splits_the_time_to_finality_by_distance_once_there_are_distant_valleys() {
+    let (mut scenario, record) = build_run();
+    assert!(build_report().time_to_finality.by_distance.is_none());
+    // Forty valleys lie between the first charger and the others. Their chargers are destroyed, so they observe nothing.
+    let template = scenario.chargers[0].clone();
+    for index in scenario.chargers.len() as u32..45 {
+        scenario.chargers.push(cowbridge_scenario::Charger { id: format!("C{index}"), ..template.clone() });
+        let kind = cowbridge_scenario::FaultKind::Destroy;
+        scenario.faults.push(cowbridge_scenario::Fault { time: 0, until: None, target: index, kind });
+    }
+    for (index, charger) in scenario.chargers.iter_mut().enumerate() {
+        let longitude = [0.0, 2.0, 2.0, 2.0, 2.0].get(index).copied().unwrap_or(1.0);
+        (charger.valley, charger.latitude, charger.longitude) = (format!("V{index}"), Some(46.0), Some(longitude));
+    }
+    let plan = vec![QuorumSet::new_flat(3, ChargerId::range(0..4)); 45].into();
+    let report = Report::new(&scenario, &record, &plan);
+    let groups = report.time_to_finality.by_distance.as_ref().unwrap();
+    let is_at_first = |index: &usize| scenario.contacts[*index].charger == ChargerId(0);
+    let sessions = scenario.select_sampled_contacts().into_iter().filter(|&it| record.plug_ins[it].get_receipt().is_some());
+    let distant_count: usize = sessions.map(|index| if is_at_first(&index) { 2 } else { 1 }).sum();
+    assert_eq!((groups.others.measured_hours.count, groups.others.limit_hours.count), (distant_count, distant_count));
+    assert_eq!(groups.nearest.measured_hours.count, 9 - distant_count);
+    assert!(report.to_string().contains("the nearest 40 valleys; limit "), "{report}");
 }

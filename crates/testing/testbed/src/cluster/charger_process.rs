@@ -11,7 +11,7 @@ use anyhow::Context;
 use cowbridge_audit::Metrics;
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::{Disks, Node};
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, Hash};
 use cowbridge_runtime::spawn_connections;
 use cowbridge_scenario::Fault;
 use cowbridge_storage::{Disk, FileDisk};
@@ -23,21 +23,26 @@ use serde::{Deserialize, Serialize};
 use super::charger_server::ChargerServer;
 use super::setup::RunId;
 use super::wire::{Connector, ContactHeader, read_value, write_value};
-use crate::{Firmware, HonestFirmware, Observation, ObservationScope, Observer, Sample, World, open_firmware};
+use crate::tamper::open_charger_firmware;
+use crate::{ChargerWorld, Firmware, HonestFirmware, Observation, ObservationScope, Observer, Sample};
 
 pub(super) const DATA_DIRECTORY: &str = "data";
 pub(super) const SECURE_DIRECTORY: &str = "secure";
 const METER_DIRECTORY: &str = "meter";
 
-/// The first frame on standard input. The second is the genesis file, with its echo rules.
+/// The only frame on standard input.
 #[derive(Clone, Deserialize, Serialize)]
 pub(super) struct ChargerOptions {
     pub run_id: RunId,
     pub seed: u64,
+    pub network: Hash,
+    /// All chargers of a host read this one file.
+    pub genesis_path: PathBuf,
     pub charger: ChargerId,
     pub is_honest: bool,
     pub observation_scope: ObservationScope,
     pub policy: QuorumPolicy,
+    /// Empty for an honest charger.
     pub faults: Vec<Fault>,
     pub directory: PathBuf,
     pub listen_address: SocketAddr,
@@ -53,14 +58,35 @@ pub(super) enum ChargerReport {
     Listening {
         port: u16,
     },
-    Observed(Observation),
+    Observed {
+        observation: Observation,
+        time: i64,
+    },
     /// The charger is idle again. `metrics` has the totals since the process started.
     ContactEnded {
         event: u32,
         metrics: Metrics,
+        usage: ProcessUsage,
     },
     /// The process is about to be killed by a `crash` fault.
     Crashing,
+}
+
+#[derive(Clone, Copy, Default, Deserialize, Serialize)]
+pub(super) struct ProcessUsage {
+    pub cpu_us: u64,
+    pub peak_memory_bytes: u64,
+}
+
+impl ProcessUsage {
+    /// Measures this process. `getrusage` would include the peak memory of the parent before `exec`.
+    pub fn measure() -> io::Result<Self> {
+        let status = std::fs::read_to_string("/proc/self/status")?;
+        let peak_kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")?.trim().parse().ok());
+        let peak_kib: u64 = peak_kib.ok_or_else(|| io::Error::other("/proc/self/status has no VmHWM"))?;
+        let cpu_time = Duration::from(clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID)?);
+        Ok(Self { cpu_us: cpu_time.as_micros() as u64, peak_memory_bytes: peak_kib * 1_024 })
+    }
 }
 
 impl ChargerOptions {
@@ -68,11 +94,11 @@ impl ChargerOptions {
         Ok((open_disks(&self.directory)?, Box::new(FileDisk::open(&self.directory.join(METER_DIRECTORY))?)))
     }
 
-    pub fn open_firmware(&self, world: &World) -> anyhow::Result<Box<dyn Firmware>> {
-        open_firmware(world, (self.charger, &self.policy), &self.faults, self.open_disks()?)
+    pub fn open_firmware(&self, world: ChargerWorld) -> anyhow::Result<Box<dyn Firmware>> {
+        open_charger_firmware(world, (self.charger, &self.policy), &self.faults, self.open_disks()?)
     }
 
-    fn start_server(&self, world: &World) -> anyhow::Result<ChargerServer> {
+    fn start_server(&self, world: ChargerWorld) -> anyhow::Result<ChargerServer> {
         if !self.is_honest {
             return Ok(ChargerServer::Tampered(self.open_firmware(world)?.into()));
         }
@@ -106,9 +132,7 @@ pub fn run_charger_process() -> anyhow::Result<()> {
         std::process::abort();
     }));
     let options: ChargerOptions = read_value(stdin()).context("cannot read the options from standard input")?;
-    let (genesis, echo_rules): (_, Vec<_>) = read_value(stdin())?;
-    let world = World::new(&genesis, &echo_rules, options.seed, None)?;
-    let server = options.start_server(&world)?;
+    let server = options.start_server(ChargerWorld::open(&options.genesis_path, options.seed, options.network)?)?;
     let address = options.listen_address;
     let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     write_value(stdout(), &ChargerReport::Listening { port: listener.local_addr()?.port() })?;
@@ -145,21 +169,19 @@ impl ChargerProcess {
         _ = self.server.serve_contact(stream, header, self.options.contact_timeout, crash_process);
         // Held until the last report, so that the parent gets the totals in order.
         let (mut observer, mut observation) = (self.observer.lock(), Observation::default());
+        let mut time = 0;
         let mut metrics = self.server.inspect_charger(|node| {
             // A later contact may have brought what this one sees.
-            let time = self.latest_time.load(Ordering::SeqCst);
+            time = self.latest_time.load(Ordering::SeqCst);
             observation = self.options.observe(&mut observer, node, &header.samples, time);
         });
         if observation != Observation::default() {
-            write_value(stdout().lock(), &ChargerReport::Observed(observation))?;
+            write_value(stdout().lock(), &ChargerReport::Observed { observation, time })?;
         }
-        metrics.add("cpu_us.chargers", measure_process_cpu_us()?);
-        write_value(stdout().lock(), &ChargerReport::ContactEnded { event: header.event, metrics })
+        let usage = ProcessUsage::measure()?;
+        metrics.add("cpu_us.chargers", usage.cpu_us);
+        write_value(stdout().lock(), &ChargerReport::ContactEnded { event: header.event, metrics, usage })
     }
-}
-
-pub(super) fn measure_process_cpu_us() -> io::Result<u64> {
-    Ok(Duration::from(clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID)?).as_micros() as u64)
 }
 
 pub(super) fn open_disks(directory: &Path) -> io::Result<Disks> {

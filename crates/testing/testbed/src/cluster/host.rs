@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::panic::AssertUnwindSafe;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::collector::Uploader;
-use super::journal::Entry;
+use super::journal::{Entry, get_journal_directory};
 use super::layout::FIRST_HOST;
 use super::peers::{PeerHeader, Peers};
 use super::samples::SampleMask;
@@ -40,6 +40,8 @@ const LINGER_INTERVAL_COUNT: u32 = 3;
 const MAX_COLLECTOR_CONNECTION_COUNT: usize = 4_096;
 /// Each upload costs the first host a connection and a thread.
 const MAX_UPLOAD_COUNT_PER_HEARTBEAT: usize = 200;
+/// An empty file in the first host's data directory. See [`request_stop`].
+const STOP_FILE: &str = "stop";
 
 pub struct HostOptions<'a> {
     /// Where each host receives datagrams. The first also accepts TCP connections there. A lone host may give port 0.
@@ -92,7 +94,16 @@ pub(super) enum Input {
 
 enum Job {
     Task { task: Task, office_address: Option<SocketAddr> },
-    Finish,
+    Finish { stop_time: Option<i64> },
+}
+
+/// Makes the first host, whose data directory this is, end the replay at the latest trace time that any host may have
+/// reached. All hosts then finish as usual.
+pub fn request_stop(data_directory: &Path) -> anyhow::Result<()> {
+    let is_first_host = get_journal_directory(data_directory, FIRST_HOST).exists();
+    anyhow::ensure!(is_first_host, "{} is not the data directory of the first host", data_directory.display());
+    let path = data_directory.join(STOP_FILE);
+    std::fs::write(&path, []).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Plays this host's share from where its journal ends, and returns once the first host has the
@@ -112,7 +123,8 @@ pub fn run_host(input: &HostInput, options: &HostOptions) -> anyhow::Result<()> 
 
     let (input_sender, inputs) = channel();
     let (parties, progress) = Parties::open(input, options, input_sender.clone())?;
-    let peers = Peers::new(host, host_count, options.timeouts);
+    let mut peers = Peers::new(host, host_count, options.timeouts);
+    progress.stop_time.into_iter().for_each(|time| peers.stop_replay(time));
     let mut sequencer =
         Sequencer::new(&parties.share.steps, &parties.outline.party_hosts, host, &progress.first_events, peers);
     let mut office_address = options.hosts[FIRST_HOST];
@@ -147,6 +159,7 @@ pub fn run_host(input: &HostInput, options: &HostOptions) -> anyhow::Result<()> 
         job_sender,
         ready_tasks: BinaryHeap::new(),
         running_count: 0,
+        latest_time: progress.latest_time,
         stamp: (progress.start_count, 0),
         sample_masks: vec![SampleMask::new(); host_count],
         has_begun_finishing: progress.is_finished,
@@ -197,7 +210,7 @@ fn run_worker(parties: &Parties, jobs: &Mutex<Receiver<Job>>, inputs: &Sender<In
                 parties.run_task(task, office_address).with_context(|| format!("{event:?}"))?;
                 Input::TaskDone(task.event)
             }
-            Job::Finish => parties.finish().map(|()| Input::Finished)?,
+            Job::Finish { stop_time } => parties.finish(stop_time).map(|()| Input::Finished)?,
         });
     }
 }
@@ -243,6 +256,8 @@ struct EventLoop<'a> {
     /// The earliest first, which keeps the critical path moving.
     ready_tasks: BinaryHeap<Reverse<Task>>,
     running_count: usize,
+    /// Of any event that this host has begun.
+    latest_time: i64,
     stamp: Stamp,
     /// By host, as of its last datagram.
     sample_masks: Vec<SampleMask>,
@@ -259,6 +274,7 @@ impl EventLoop<'_> {
             let elapsed = last_tick.elapsed();
             if elapsed >= TICK_INTERVAL {
                 last_tick += elapsed;
+                self.handle_stop_request()?;
                 self.handle_tick(elapsed.min(MAX_TICK_GAP));
                 if self.is_replay_over()? {
                     return Ok(());
@@ -303,13 +319,29 @@ impl EventLoop<'_> {
         }
     }
 
+    fn handle_stop_request(&mut self) -> anyhow::Result<()> {
+        let (options, peers) = (self.parties.options, &self.sequencer.peers);
+        let is_running = peers.get_stop_time().is_none() && peers.get_horizon() > i64::MIN;
+        if options.host_index != FIRST_HOST || !is_running || !options.data_directory.join(STOP_FILE).exists() {
+            return Ok(());
+        }
+        self.perform_actions();
+        // A lone host has no horizon.
+        let time = if options.hosts.len() == 1 { self.latest_time } else { self.sequencer.peers.get_horizon() };
+        if time < self.parties.outline.end_time {
+            self.parties.journal.commit(&Entry::Stopped(time))?;
+            self.sequencer.peers.stop_replay(time);
+        }
+        Ok(())
+    }
+
     fn handle_tick(&mut self, elapsed: Duration) {
         self.sequencer.handle_tick(elapsed);
         let frontier_time = self.sequencer.peers.get_frontier_time();
         if frontier_time == i64::MAX && !std::mem::replace(&mut self.has_begun_finishing, true) {
             // The actions still queued include the servers' last journal entries, which precede the final one.
             self.perform_actions();
-            _ = self.job_sender.send(Job::Finish);
+            _ = self.job_sender.send(Job::Finish { stop_time: self.sequencer.peers.get_stop_time() });
         }
         let peers = &self.sequencer.peers;
         (self.parties.options.report_status)(HostStatus {
@@ -349,7 +381,10 @@ impl EventLoop<'_> {
         let mut notices = BTreeMap::<usize, Vec<Notice>>::new();
         for action in self.sequencer.actions.drain(..) {
             match action {
-                Action::Run(task) => self.ready_tasks.push(Reverse(task)),
+                Action::Run(task) => {
+                    self.latest_time = self.latest_time.max(self.parties.share.steps[task.event].time);
+                    self.ready_tasks.push(Reverse(task))
+                }
                 Action::Journal { server, event } => {
                     self.parties.journal.append(&Entry::Completed { party: server, event, plug_in: None })
                 }

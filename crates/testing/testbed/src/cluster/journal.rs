@@ -4,13 +4,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use cowbridge_audit::{self as audit, Metrics};
-use cowbridge_protocol::DriverId;
+use cowbridge_protocol::{ChargerId, DriverId};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_storage::frames::{encode_frame, read_frames};
 use cowbridge_storage::{Disk, FileDisk};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::charger_process::ProcessUsage;
+use super::packed::Packed;
 use super::office::{OfficeChange, OfficeRequest};
 use super::phones::DriverSnapshot;
 use super::setup::RunId;
@@ -56,6 +58,13 @@ pub(super) enum Entry {
     OfficeRestored(usize),
     OfficeChanged(OfficeChange),
     Allowances(Vec<audit::Allowance>),
+    /// A process of `charger` has ended.
+    ProcessEnded {
+        charger: ChargerId,
+        usage: ProcessUsage,
+    },
+    /// The first host ends the replay with the events up to this trace time.
+    Stopped(i64),
     Finished(FinalState),
 }
 
@@ -64,7 +73,7 @@ pub(super) enum Entry {
 pub(super) struct FinalState {
     /// When the last event ended.
     pub unix_time_ms: u64,
-    pub replicas: Vec<ReplicaReport>,
+    pub replicas: Option<Packed<Vec<ReplicaReport>>>,
     pub ledger: Vec<audit::LedgerRow>,
     pub office_ledger: Option<Vec<audit::LedgerRow>>,
     pub abandoned_logs: Vec<audit::AbandonedLog>,
@@ -152,7 +161,7 @@ impl JournalCopy {
     }
 }
 
-fn get_journal_directory(data_directory: &Path, host: usize) -> PathBuf {
+pub(super) fn get_journal_directory(data_directory: &Path, host: usize) -> PathBuf {
     data_directory.join("journals").join(host.to_string())
 }
 

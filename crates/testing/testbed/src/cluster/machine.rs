@@ -13,14 +13,16 @@ use std::thread::JoinHandle;
 use anyhow::Context;
 use cowbridge_audit::Metrics;
 use cowbridge_node::provision_identity;
+use cowbridge_protocol::ChargerId;
 use cowbridge_storage::FileDisk;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use super::charger_process::{ChargerOptions, ChargerReport, DATA_DIRECTORY, SECURE_DIRECTORY, remove_directory};
+use super::charger_process::{ChargerOptions, ChargerReport, DATA_DIRECTORY, ProcessUsage, SECURE_DIRECTORY, remove_directory};
 use super::host::Input;
 use super::journal::{Entry, Journal};
-use super::wire::{read_value, write_frame, write_value};
+use super::recorder::{DeferredRows, Recorder};
+use super::wire::{read_value, write_value};
 use crate::{DataDirectory, SiteEvent, World};
 
 /// What a host's machines share.
@@ -28,7 +30,7 @@ pub(super) struct Supervisor {
     pub create_charger_command: fn() -> std::io::Result<Command>,
     /// One thread: a child gets its parent-death signal when the *thread* that spawned it ends.
     pub spawner: rayon::ThreadPool,
-    pub encoded_genesis: Vec<u8>,
+    pub recorder: Arc<Recorder>,
     pub journal: Arc<Journal>,
     pub inputs: Sender<Input>,
 }
@@ -136,16 +138,15 @@ fn start_process(options: &ChargerOptions, supervisor: &Supervisor) -> anyhow::R
     let mut process = Process { child, port: 0, is_exit_expected: Arc::default(), report_reader: None };
     let stdin = process.child.stdin.as_ref().expect("it is piped");
     write_value(stdin, options)?;
-    write_frame(stdin, &supervisor.encoded_genesis)?;
     let mut reports = BufReader::new(process.child.stdout.take().expect("it is piped"));
     let Ok(ChargerReport::Listening { port }) = read_value(&mut reports) else {
         anyhow::bail!("it ended before it was listening");
     };
     let (charger, is_exit_expected) = (options.charger, process.is_exit_expected.clone());
-    let (journal, inputs) = (supervisor.journal.clone(), supervisor.inputs.clone());
+    let (journal, recorder, inputs) = (supervisor.journal.clone(), supervisor.recorder.clone(), supervisor.inputs.clone());
     process.port = port;
     process.report_reader = Some(std::thread::spawn(move || {
-        if !forward_reports(reports, &journal, &inputs) && !is_exit_expected.load(Ordering::SeqCst) {
+        if !forward_reports(charger, reports, (&journal, &recorder), &inputs) && !is_exit_expected.load(Ordering::SeqCst) {
             _ = inputs.send(Input::Failure(anyhow::anyhow!("the process of charger={charger} ended unexpectedly")));
         }
     }));
@@ -153,20 +154,23 @@ fn start_process(options: &ChargerOptions, supervisor: &Supervisor) -> anyhow::R
 }
 
 /// Runs until the process ends. Returns whether it announced a crash.
-fn forward_reports(mut reports: BufReader<ChildStdout>, journal: &Journal, inputs: &Sender<Input>) -> bool {
+fn forward_reports(charger: ChargerId, mut reports: BufReader<ChildStdout>, (journal, recorder): (&Journal, &Recorder), inputs: &Sender<Input>) -> bool {
     let (mut metrics, mut is_crashing) = (Metrics::default(), false);
+    let (mut usage, mut deferred_rows) = (ProcessUsage::default(), DeferredRows::default());
     while let Ok(report) = read_value(&mut reports) {
         match report {
-            ChargerReport::Observed(observation) => journal.append(&Entry::Observed(observation)),
-            ChargerReport::ContactEnded { event, metrics: totals } => {
-                metrics = totals;
+            ChargerReport::Observed { observation, time } => recorder.record_step(observation, time, &mut deferred_rows),
+            ChargerReport::ContactEnded { event, metrics: totals, usage: latest_usage } => {
+                (metrics, usage) = (totals, latest_usage);
                 _ = inputs.send(Input::ContactEnded(event));
             }
             ChargerReport::Crashing => is_crashing = true,
             ChargerReport::Listening { .. } => {}
         }
     }
+    recorder.record_deferred_rows(deferred_rows);
     journal.append(&Entry::Metrics(metrics));
+    journal.append(&Entry::ProcessEnded { charger, usage });
     is_crashing
 }
 

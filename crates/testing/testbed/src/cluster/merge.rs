@@ -6,10 +6,13 @@ use std::path::Path;
 use cowbridge_audit::{self as audit, Metrics, RunRecord};
 use cowbridge_protocol::ChargerId;
 use cowbridge_protocol::DriverId;
-use cowbridge_scenario::{Fault, FaultKind, Scenario};
+use cowbridge_scenario::{Charger, Fault, FaultKind, Scenario};
+use rayon::prelude::*;
 use serde::Serialize;
 
 use super::Setup;
+use super::charger_process::ProcessUsage;
+use super::packed::Packed;
 use super::journal::{Entry, read_entries};
 use super::layout::{FIRST_HOST, assign_hosts};
 use super::steps::Step;
@@ -17,8 +20,8 @@ use crate::{Driver, EventKind, LogEnd, ReplicaReport, Schedule};
 
 pub struct MergedRun {
     pub record: RunRecord,
-    /// If a host was lost: the scenario with a `destroy` per charger and a `lose_phone` per driver of that host. The
-    /// record must be checked against it.
+    /// If a host was lost or the replay was stopped: the scenario with a `destroy` per charger and a `lose_phone` per
+    /// driver of that host, and without the contacts after the stop. The record must be checked against it.
     pub amended_scenario: Option<Scenario>,
     pub summary: ClusterSummary,
 }
@@ -30,6 +33,8 @@ pub struct ClusterSummary {
     pub replay_duration_s: f64,
     pub contacts_per_second: f64,
     pub restart_count: usize,
+    /// The trace time at which `cluster stop` ended the replay.
+    pub stop_time: Option<i64>,
     pub lost_hosts: Vec<LostHost>,
 }
 
@@ -66,7 +71,11 @@ struct Merge<'a> {
     ledger_ends: Vec<LogEnd>,
     /// By driver number.
     driver_indexes: BTreeMap<DriverId, u32>,
-    replicas: Vec<ReplicaReport>,
+    /// By finished host. Unpacked, those of all hosts would hold a log end for each pair of chargers.
+    replicas: Vec<Packed<Vec<ReplicaReport>>>,
+    /// By charger, over its processes.
+    usages: Vec<ProcessUsage>,
+    stop_time: Option<i64>,
     restart_count: usize,
     start_time_ms: u64,
     end_time_ms: u64,
@@ -83,9 +92,10 @@ pub fn merge_journals(scenario: &Scenario, setup: &Setup, data_directory: &Path)
     });
     let path = data_directory.display();
     let Some(host_count) = host_count else { anyhow::bail!("{path} holds no replay of this scenario and setup") };
+    let (schedule, party_hosts) = rayon::join(|| Schedule::new(scenario), || assign_hosts(scenario, host_count));
     let mut merge = Merge {
         scenario,
-        schedule: Schedule::new(scenario),
+        schedule,
         record: RunRecord { voting_rules: setup.voting_rules, ..RunRecord::default() },
         metrics: Metrics::default(),
         plug_ins: vec![None; scenario.contacts.len()],
@@ -93,26 +103,29 @@ pub fn merge_journals(scenario: &Scenario, setup: &Setup, data_directory: &Path)
         ledger_ends: Vec::new(),
         driver_indexes: BTreeMap::new(),
         replicas: Vec::new(),
+        usages: vec![ProcessUsage::default(); scenario.chargers.len()],
+        stop_time: None,
         restart_count: 0,
         start_time_ms: 0,
         end_time_ms: 0,
     };
     anyhow::ensure!(merge.add_journal(entries)?, "the first host has not finished the replay in {path}");
-    let mut unfinished_hosts = Vec::new();
-    for host in FIRST_HOST + 1..host_count {
-        if !merge.add_journal(read_entries(data_directory, host)?)? {
+    let (other_hosts, mut unfinished_hosts) = (Vec::from_iter(FIRST_HOST + 1..host_count), Vec::new());
+    for (host, entries) in map_in_batches(&other_hosts, |&host| (host, read_entries(data_directory, host))) {
+        if !merge.add_journal(entries?)? {
             unfinished_hosts.push(host);
         }
     }
-    let party_hosts = assign_hosts(scenario, host_count);
-    for charger in (0..scenario.chargers.len()).filter(|&charger| unfinished_hosts.contains(&party_hosts[charger])) {
-        merge.replicas.iter_mut().for_each(|report| report.add_log_end(ChargerId::from_index(charger)));
-    }
-    merge.complete_record();
+    let is_lost = |party: usize| {
+        unfinished_hosts.contains(&party_hosts[party]) && !scenario.chargers.get(party).is_some_and(Charger::is_vacant)
+    };
+    merge.complete_record(&Vec::from_iter(scenario.list_chargers().filter(|charger| is_lost(charger.to_index()))))?;
     let replay_duration_s = merge.end_time_ms.saturating_sub(merge.start_time_ms).max(1) as f64 / 1e3;
-    let amended_scenario = (!unfinished_hosts.is_empty()).then(|| {
+    let amended_scenario = (!unfinished_hosts.is_empty() || merge.stop_time.is_some()).then(|| {
         let mut amended = scenario.clone();
-        amended.faults.extend(merge.list_added_faults(|party| unfinished_hosts.contains(&party_hosts[party])));
+        amended.contacts.truncate(merge.plug_ins.len());
+        amended.online_contacts.retain(|row| merge.stop_time.is_none_or(|time| row.time <= time));
+        amended.faults.extend(merge.list_added_faults(is_lost));
         amended.sort_by_time();
         amended
     });
@@ -125,10 +138,16 @@ pub fn merge_journals(scenario: &Scenario, setup: &Setup, data_directory: &Path)
             replay_duration_s,
             contacts_per_second: merge.plug_ins.iter().flatten().count() as f64 / replay_duration_s,
             restart_count: merge.restart_count,
+            stop_time: merge.stop_time,
             lost_hosts: unfinished_hosts.iter().map(|&host| merge.describe_lost_host(host, &party_hosts)).collect(),
         },
         record: merge.record,
     })
+}
+
+/// Maps `items` in order and in parallel, and holds only one result per thread at a time.
+fn map_in_batches<T: Sync, R: Send>(items: &[T], convert: impl Fn(&T) -> R + Sync) -> impl Iterator<Item = R> {
+    items.chunks(rayon::current_num_threads()).flat_map(move |batch| batch.par_iter().map(&convert).collect::<Vec<_>>())
 }
 
 impl Merge<'_> {
@@ -156,6 +175,12 @@ impl Merge<'_> {
                 Entry::Metrics(metrics) => self.metrics.merge(&metrics),
                 Entry::OfficeChanged(change) => record.grants.extend(change.grants),
                 Entry::Allowances(allowances) => record.allowances = allowances,
+                Entry::ProcessEnded { charger, usage } => {
+                    let total = &mut self.usages[charger];
+                    total.cpu_us += usage.cpu_us;
+                    total.peak_memory_bytes = total.peak_memory_bytes.max(usage.peak_memory_bytes);
+                }
+                Entry::Stopped(time) => self.stop_time = Some(time),
                 Entry::Finished(state) => {
                     (is_finished, self.end_time_ms) = (true, self.end_time_ms.max(state.unix_time_ms));
                     self.ledger_ends.extend(state.ledger_ends);
@@ -172,17 +197,35 @@ impl Merge<'_> {
         Ok(is_finished)
     }
 
-    fn complete_record(&mut self) {
+    fn complete_record(&mut self, lost_chargers: &[ChargerId]) -> anyhow::Result<()> {
         let (scenario, record) = (self.scenario, &mut self.record);
-        let rows = self.plug_ins.iter().zip(&scenario.contacts);
+        let contact_count = scenario.contacts.partition_point(|row| self.stop_time.is_none_or(|time| row.time <= time));
+        self.plug_ins.truncate(contact_count);
+        let mut sampled_contacts = scenario.select_sampled_contacts();
+        sampled_contacts.retain(|&index| index < contact_count);
+        let rows = self.plug_ins.par_iter().zip(&scenario.contacts);
         record.plug_ins = rows.map(|(row, contact)| row.unwrap_or_else(|| Driver::describe_failure(contact))).collect();
-        ReplicaReport::add_all_to_record(self.replicas.drain(..), record, &self.ledger_ends, &self.driver_indexes);
+        let unpack_reports = |packed: &Packed<Vec<ReplicaReport>>| {
+            let mut reports = packed.unpack()?;
+            reports.iter_mut().for_each(|report| report.add_log_ends(lost_chargers));
+            anyhow::Ok(reports)
+        };
+        let mut result = Ok(());
+        let batches = map_in_batches(&self.replicas, unpack_reports);
+        let reports = batches.map_while(|reports| reports.map_err(|error| result = Err(error)).ok()).flatten();
+        ReplicaReport::add_all_to_record(reports, record, &self.ledger_ends, &self.driver_indexes);
+        result?;
+        record.charger_costs.sort_by_key(|row| row.charger);
+        for row in &mut record.charger_costs {
+            let usage = Some(self.usages[row.charger]).filter(|usage| usage.peak_memory_bytes > 0);
+            (row.cpu_us, row.peak_memory_bytes) = usage.map(|it| (it.cpu_us, it.peak_memory_bytes)).unzip();
+        }
         record.grants.sort_by_key(|grant| grant.time);
         record.replicas.sort_by_key(|replica| replica.charger);
         record.differences.sort_by_key(|difference| difference.observer);
         crate::observer::sort_observations(record, scenario);
         // A restarted process reports everything again. A sample can also outlive the row of a lost phone.
-        let sampled_rows = scenario.select_sampled_contacts().into_iter().map(|index| &record.plug_ins[index]);
+        let sampled_rows = sampled_contacts.iter().map(|&index| &record.plug_ins[index]);
         let samples: HashSet<_> =
             sampled_rows.filter_map(|row| Some((row.charger, row.get_receipt()?.sequence))).collect();
         let (mut seen_finality, mut seen_convictions) = (HashSet::new(), HashSet::new());
@@ -191,6 +234,8 @@ impl Merge<'_> {
                 && seen_finality.insert((row.observer, row.charger, row.sequence, row.entry_hash))
         });
         record.convictions.retain(|row| seen_convictions.insert((row.observer, row.charger)));
+        record.sampled_contacts = self.stop_time.map(|_| sampled_contacts);
+        Ok(())
     }
 
     /// Each lost party is gone from its first unrecorded event on, or from the end if it has none.
@@ -198,7 +243,7 @@ impl Merge<'_> {
         let mut loss_times = HashMap::new();
         for step in Step::list_steps(self.scenario, &self.schedule) {
             for party in step.list_parties() {
-                if step.event >= self.first_events[party] {
+                if is_lost(party) && step.event >= self.first_events[party] {
                     loss_times.entry(party).or_insert(step.time);
                 }
             }
@@ -236,7 +281,7 @@ impl Merge<'_> {
         LostHost {
             host,
             charger_ids: (ChargerId::enumerate(&scenario.chargers))
-                .filter(|&(index, _)| has_charger(index))
+                .filter(|&(index, charger)| has_charger(index) && !charger.is_vacant())
                 .map(|(_, charger)| charger.id.clone())
                 .collect(),
             driver_ids: (0..)

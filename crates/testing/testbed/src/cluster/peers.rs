@@ -56,6 +56,7 @@ impl Timeouts {
 pub(super) struct PeerHeader {
     frontier_time: i64,
     horizon: i64,
+    stop_time: Option<i64>,
     is_receiver_heard: bool,
     is_replay_complete: bool,
     /// Empty unless the sender is the first host.
@@ -82,6 +83,8 @@ pub(super) struct Peers {
     lost_hosts: Vec<usize>,
     /// It never falls. `i64::MIN` until all hosts have started.
     horizon: i64,
+    /// Set if the replay ends early. It is the last horizon.
+    stop_time: Option<i64>,
     /// The value that [`Self::take_progress_recipients`] has reported last.
     reported_progress: i64,
     is_replay_complete: bool,
@@ -97,6 +100,7 @@ impl Peers {
             partners: BTreeSet::new(),
             lost_hosts: Vec::new(),
             horizon: if host_count == 1 { i64::MAX } else { i64::MIN },
+            stop_time: None,
             reported_progress: i64::MIN,
             is_replay_complete: false,
             timeouts,
@@ -120,8 +124,21 @@ impl Peers {
         if self.own_host == FIRST_HOST {
             self.lost_hosts =
                 self.list_hosts().filter(|&host| self.is_lost(host)).take(MAX_LISTED_LOST_HOST_COUNT).collect();
-            self.horizon = self.horizon.max(self.compute_horizon());
+            self.raise_horizon(self.compute_horizon());
         }
+    }
+
+    fn raise_horizon(&mut self, horizon: i64) {
+        self.horizon = self.stop_time.unwrap_or(self.horizon.max(horizon));
+    }
+
+    /// Ends the replay with the events up to `time`. No host may have begun a later one.
+    pub fn stop_replay(&mut self, time: i64) {
+        (self.stop_time, self.horizon) = (Some(time), time);
+    }
+
+    pub fn get_stop_time(&self) -> Option<i64> {
+        self.stop_time
     }
 
     fn compute_horizon(&self) -> i64 {
@@ -162,6 +179,7 @@ impl Peers {
         PeerHeader {
             frontier_time: self.get_frontier_time(),
             horizon: self.horizon,
+            stop_time: self.stop_time,
             is_receiver_heard: self.peers[host].silence < self.timeouts.peer,
             is_replay_complete: self.is_replay_complete,
             lost_hosts: if self.own_host == FIRST_HOST { self.lost_hosts.clone() } else { Vec::new() },
@@ -173,7 +191,8 @@ impl Peers {
             // A partner that has been silent so far may have started only now.
             self.peers.iter_mut().for_each(|peer| peer.mutual_silence = Duration::ZERO);
         }
-        self.horizon = self.horizon.max(header.horizon);
+        self.stop_time = self.stop_time.or(header.stop_time);
+        self.raise_horizon(header.horizon);
         self.is_replay_complete |= header.is_replay_complete;
         if host == FIRST_HOST {
             self.lost_hosts = header.lost_hosts;

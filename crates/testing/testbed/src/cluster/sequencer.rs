@@ -150,12 +150,13 @@ impl<'a> Sequencer<'a> {
     /// time for which this host itself was paused.
     pub fn handle_tick(&mut self, elapsed: Duration) {
         let first_event = self.own_parties.iter().map(|&party| self.get_position(party)).min().unwrap_or(END);
-        let steps = self.steps.get_range(first_event..=END);
-        let frontier_time = steps.first().map_or(i64::MAX, |step| step.time);
+        let (steps, stop_time) = (self.steps.get_range(first_event..=END), self.peers.get_stop_time());
+        let next_step = steps.first().filter(|step| stop_time.is_none_or(|time| step.time <= time));
+        let frontier_time = next_step.map_or(i64::MAX, |step| step.time);
         self.peers.advance_time(elapsed, frontier_time);
         if advance_timer(&mut self.heartbeat_delay, elapsed, self.peers.timeouts.get_heartbeat_interval()) {
-            let parties =
-                steps.iter().take_while(|step| step.time - frontier_time < LOOKAHEAD_S).flat_map(Step::list_parties);
+            let upcoming = steps.iter().take_while(|step| (0..LOOKAHEAD_S).contains(&(step.time - frontier_time)));
+            let parties = upcoming.flat_map(Step::list_parties);
             for host in self.peers.select_partners(parties.map(|party| self.parties[party].host)) {
                 self.send_turns(host, Notice::Heartbeat);
             }

@@ -1,15 +1,12 @@
 //! What every process of a cluster starts from.
 
-use std::path::Path;
-
 use cowbridge_fba::{EchoRule, QuorumPolicy};
 use cowbridge_protocol::codec::encode;
-use cowbridge_protocol::{ChargerId, Genesis};
-use cowbridge_scenario::{Fault, Scenario};
+use cowbridge_protocol::{AllowanceSlip, ChargerId, Genesis};
+use cowbridge_scenario::Scenario;
 use cowbridge_slices::{QuorumPlan, TrafficHistory, VotingRules};
 use serde::{Deserialize, Serialize};
 
-use super::share::read_setup_file;
 use crate::{AllowanceOptions, Histories, OfficeCommand, World};
 
 /// Tells the traffic and the journals of different replays apart.
@@ -22,10 +19,15 @@ pub struct Setup {
     pub(super) seed: u64,
     pub voting_rules: VotingRules,
     pub office_commands: Vec<OfficeCommand>,
-    /// Faults that are not in the scenario's files. The merge appends them to those.
-    pub added_faults: Vec<Fault>,
     pub(super) allowance: AllowanceOptions,
     pub(super) genesis: Genesis,
+}
+
+/// What the office signs at time 0.
+#[derive(Deserialize, Serialize)]
+pub(super) struct FoundingRecords {
+    pub echo_rules: Vec<(String, EchoRule)>,
+    pub allowances: Vec<AllowanceSlip>,
 }
 
 impl Setup {
@@ -40,7 +42,6 @@ impl Setup {
             seed,
             voting_rules: VotingRules::default(),
             office_commands: Vec::new(),
-            added_faults: Vec::new(),
             allowance,
             genesis: World::create_genesis(scenario, &Histories::new(scenario), seed)?,
         })
@@ -50,16 +51,12 @@ impl Setup {
         self.quorum_sets.build_policy(charger).with_fast_path(self.voting_rules.has_fast_path())
     }
 
-    pub(super) fn list_echo_rules(&self, scenario: &Scenario) -> Vec<(String, EchoRule)> {
-        self.quorum_sets.list_echo_rules(&TrafficHistory::new(&scenario.chargers, &[]), self.voting_rules)
-    }
-
-    pub fn load(path: &Path, scenario: &Scenario) -> anyhow::Result<Self> {
-        let (setup, _) = read_setup_file(path)?;
-        let names = setup.genesis.roster.chargers.iter().map(|charger| &charger.name);
-        let has_same_roster = names.eq(scenario.chargers.iter().map(|charger| &charger.id));
-        anyhow::ensure!(has_same_roster, "{} was prepared for a scenario with other chargers", path.display());
-        Ok(setup)
+    pub(super) fn derive_founding_records(&self, scenario: &Scenario) -> anyhow::Result<FoundingRecords> {
+        let echo_rules =
+            self.quorum_sets.list_echo_rules(&TrafficHistory::new(&scenario.chargers, &[]), self.voting_rules);
+        let world = World::new(&self.genesis, &echo_rules, self.seed, None)?;
+        let allowances = world.with_founding_allowances(scenario, self.allowance)?.founding_allowances;
+        Ok(FoundingRecords { echo_rules, allowances })
     }
 
     pub(super) fn compute_run_id(&self, scenario: &Scenario, host_count: usize) -> RunId {

@@ -4,7 +4,6 @@ use std::ops::{Index, RangeInclusive};
 
 use cowbridge_protocol::ChargerId;
 use cowbridge_scenario::Scenario;
-use serde::{Deserialize, Serialize};
 
 use crate::{Event, EventKind, Schedule};
 
@@ -12,8 +11,9 @@ use crate::{Event, EventKind, Schedule};
 const MAX_CHARGER_TURN_LENGTH: u8 = 8;
 /// Every host waits for the office, so its turn covers all top-ups of ten minutes at full size.
 const MAX_OFFICE_TURN_LENGTH: u8 = 64;
+const BUCKET_EVENT_COUNT: u32 = 256;
 
-#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Step {
     /// The index in the whole schedule.
     pub event: u32,
@@ -54,27 +54,32 @@ impl Step {
 }
 
 /// The steps of one host, ascending and indexed by `event`.
-#[derive(Default, Deserialize, Serialize)]
-pub(super) struct Steps(Vec<Step>);
+pub(super) struct Steps {
+    steps: Vec<Step>,
+    /// At index `i`: the number of steps before event `i * BUCKET_EVENT_COUNT`. It keeps a search within a few cache lines.
+    bucket_starts: Vec<u32>,
+}
 
 impl Steps {
-    /// Returns, per host, those of `steps` that involve one of its parties.
-    pub fn split_by_host(steps: impl Iterator<Item = Step>, party_hosts: &[usize], host_count: usize) -> Vec<Self> {
-        let mut shares = Vec::from_iter((0..host_count).map(|_| Self::default()));
-        for step in steps {
-            for party in step.list_parties() {
-                let Self(share) = &mut shares[party_hosts[party]];
-                if share.last().is_none_or(|last| last.event < step.event) {
-                    share.push(step);
-                }
-            }
+    /// Keeps those of `steps` that involve a party of `host`.
+    pub fn select(steps: impl Iterator<Item = Step>, party_hosts: &[usize], host: usize) -> Self {
+        let steps = Vec::from_iter(steps.filter(|step| step.list_parties().any(|party| party_hosts[party] == host)));
+        let mut bucket_starts = Vec::new();
+        for (index, step) in (0..).zip(&steps) {
+            bucket_starts.resize((step.event / BUCKET_EVENT_COUNT) as usize + 1, index);
         }
-        shares
+        Self { steps, bucket_starts }
+    }
+
+    fn count_earlier_steps(&self, event: u32) -> usize {
+        let get_start = |bucket: usize| self.bucket_starts.get(bucket).map_or(self.steps.len(), |&start| start as usize);
+        let bucket = (event / BUCKET_EVENT_COUNT) as usize;
+        get_start(bucket) + self.steps[get_start(bucket)..get_start(bucket + 1)].partition_point(|step| step.event < event)
     }
 
     pub fn get_range(&self, events: RangeInclusive<u32>) -> &[Step] {
-        let steps = &self.0[self.0.partition_point(|step| step.event < *events.start())..];
-        &steps[..steps.partition_point(|step| step.event <= *events.end())]
+        let [start, end] = [*events.start(), events.end().saturating_add(1)].map(|event| self.count_earlier_steps(event));
+        &self.steps[start..end.max(start)]
     }
 
     pub fn find_step(&self, event: u32) -> Option<&Step> {
@@ -82,7 +87,7 @@ impl Steps {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Step> {
-        self.0.iter()
+        self.steps.iter()
     }
 }
 

@@ -10,19 +10,20 @@ use std::time::Instant;
 use anyhow::Context;
 use cowbridge_audit::{self as audit, Metrics};
 use cowbridge_office::RecordRecovery;
-use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{ChargerId, SharedCache};
 use cowbridge_scenario::Scenario;
 use parking_lot::{Mutex, MutexGuard};
 use rayon::prelude::*;
 
-use super::charger_process::{ChargerOptions, measure_process_cpu_us};
+use super::charger_process::{ChargerOptions, ProcessUsage};
 use super::collector::{Collector, Request};
 use super::host::Input;
 use super::journal::{Entry, FinalState, Journal, get_unix_time_ms, read_entries};
 use super::layout::FIRST_HOST;
 use super::machine::{Machine, Supervisor};
 use super::office::{JournaledOffice, OfficeRequest};
+use super::packed::Packed;
+use super::recorder::Recorder;
 use super::phones::{HostedDriver, PendingRequest};
 use super::samples::Samples;
 use super::sequencer::Task;
@@ -37,12 +38,17 @@ use crate::{
     list_log_ends, read_ledger,
 };
 
+const GENESIS_FILE: &str = "genesis";
+
 /// What the journal says of this host's earlier starts.
 #[derive(Default)]
 pub(super) struct Progress {
     pub start_count: u32,
     /// By party.
     pub first_events: Vec<u32>,
+    /// Of any completed event.
+    pub latest_time: i64,
+    pub stop_time: Option<i64>,
     pub is_finished: bool,
 }
 
@@ -71,7 +77,7 @@ pub(super) struct Parties<'a> {
 impl<'a> Parties<'a> {
     /// Installs this host's share of the parties, or reopens it where the journal ends. Starts the charger processes.
     pub fn open(
-        HostInput { setup, outline, share }: &'a HostInput,
+        HostInput { setup, founding_records, outline, share }: &'a HostInput,
         options: &'a HostOptions<'a>,
         inputs: Sender<Input>,
     ) -> anyhow::Result<(Self, Progress)> {
@@ -87,14 +93,16 @@ impl<'a> Parties<'a> {
         let is_foreign = |entry: &Entry| matches!(*entry, Entry::Started { run_id: other, .. } if other != run_id);
         anyhow::ensure!(!entries.iter().any(is_foreign), "{} holds the data of another replay", directory.display());
         let cache = Arc::new(SharedCache::default());
-        let echo_rules = setup.list_echo_rules(scenario);
-        let world = World::new(&setup.genesis, &echo_rules, setup.seed, Some(cache.clone()))?;
+        let world = World::new(&setup.genesis, &founding_records.echo_rules, setup.seed, Some(cache.clone()))?;
+        if entries.is_empty() {
+            world.write_genesis_file(&setup.genesis, &founding_records.echo_rules, &directory.join(GENESIS_FILE))?;
+        }
         let mut parties = Self {
             scenario,
             outline,
             share,
             options,
-            world: World { founding_allowances: outline.founding_allowances.clone(), ..world },
+            world: World { founding_allowances: founding_records.allowances.clone(), ..world },
             cache,
             connector: Connector { run_id, timeout: options.timeouts.contact },
             samples: Samples::new(outline.sampled_contacts.clone(), journal.clone(), &entries),
@@ -103,7 +111,7 @@ impl<'a> Parties<'a> {
             supervisor: Supervisor {
                 create_charger_command: options.create_charger_command,
                 spawner: rayon::ThreadPoolBuilder::new().num_threads(1).build()?,
-                encoded_genesis: encode(&(&setup.genesis, &echo_rules)),
+                recorder: Recorder::new(journal.clone(), &outline.observation_scope, scenario.chargers.len()).into(),
                 journal: journal.clone(),
                 inputs,
             },
@@ -129,7 +137,11 @@ impl<'a> Parties<'a> {
         for entry in entries {
             match entry {
                 Entry::Started { .. } => progress.start_count += 1,
-                Entry::Completed { party, event, .. } => progress.first_events[*party] = event + 1,
+                &Entry::Completed { party, event, .. } => {
+                    progress.first_events[party] = event + 1;
+                    progress.latest_time = progress.latest_time.max(self.share.steps[event].time);
+                }
+                &Entry::Stopped(time) => progress.stop_time = Some(time),
                 Entry::Finished(_) => progress.is_finished = true,
                 _ => {}
             }
@@ -179,26 +191,28 @@ impl<'a> Parties<'a> {
 
     fn open_machines(&mut self, setup: &Setup, progress: &Progress) -> anyhow::Result<()> {
         let (scenario, options) = (self.scenario, self.options);
-        let chargers =
-            (0..scenario.chargers.len()).filter(|&charger| self.outline.party_hosts[charger] == options.host_index);
+        let chargers = scenario.list_chargers().filter(|&charger| self.outline.party_hosts[charger] == options.host_index);
         for (rank, charger) in chargers.enumerate() {
             let port = options.first_charger_port.map_or(0, |first_port| usize::from(first_port) + rank);
             let port = port.try_into().with_context(|| format!("charger={charger} would need port={port}"))?;
+            let is_honest = !scenario.is_tampered(charger);
             let machine = Machine::new(ChargerOptions {
                 run_id: self.connector.run_id,
                 seed: setup.seed,
-                charger: ChargerId::from_index(charger),
-                is_honest: !scenario.is_tampered(ChargerId::from_index(charger)),
+                network: self.world.office_identity.network,
+                genesis_path: options.data_directory.join(GENESIS_FILE),
+                charger,
+                is_honest,
                 observation_scope: self.outline.observation_scope.clone(),
-                policy: setup.build_policy(ChargerId::from_index(charger)),
-                faults: scenario.faults.clone(),
+                policy: setup.build_policy(charger),
+                faults: if is_honest { Vec::new() } else { scenario.faults.clone() },
                 directory: options.data_directory.join("chargers").join(charger.to_string()),
                 listen_address: SocketAddr::new(options.bind_address, port),
                 contact_timeout: options.timeouts.contact,
                 max_overlap_s: options.timeouts.max_overlap_s,
                 first_event: progress.first_events[charger],
             });
-            self.machines.insert(ChargerId::from_index(charger), machine.into());
+            self.machines.insert(charger, machine.into());
         }
         for step in self.share.steps.iter() {
             if let EventKind::Site { charger, event } = step.kind
@@ -250,7 +264,9 @@ impl<'a> Parties<'a> {
                 let preamble = Preamble::new(self.scenario, ChargerId(0), time, OfficeClerk::WINDOW_BYTES);
                 let visit =
                     |radio: Option<&mut dyn Radio>, _: &mut _| self.use_clerk(|clerk| clerk.run_round(time, radio));
+                let start = Instant::now();
                 self.visit_charger(task, (ChargerId(0), preamble), false, &mut Metrics::default(), visit)?;
+                metrics.add("wall_us.office_rounds", start.elapsed().as_micros() as u64);
             }
             _ => plug_in = self.run_driver_event(task, office_address, &mut metrics)?,
         }
@@ -391,20 +407,21 @@ impl<'a> Parties<'a> {
     }
 
     /// Kills every charger, reads its final ledger from its own disks, and ends the journal.
-    pub fn finish(&self) -> anyhow::Result<()> {
+    pub fn finish(&self, stop_time: Option<i64>) -> anyhow::Result<()> {
         let mut state = FinalState { unix_time_ms: get_unix_time_ms(), ..FinalState::default() };
-        self.metrics.lock().add("cpu_us.hosts", measure_process_cpu_us()?);
-        self.machines.values().for_each(|machine| machine.lock().kill_process());
+        let usage = ProcessUsage::measure()?;
+        self.metrics.lock().add("cpu_us.hosts", usage.cpu_us);
+        self.machines.par_iter().for_each(|(_, machine)| machine.lock().kill_process());
         let (survivors, samples) = (self.scenario.list_surviving_honest_chargers(), self.samples.list_samples());
-        let (end_time, due_lengths) = (self.outline.end_time, self.read_due_lengths()?);
+        let (end_time, due_lengths) = (stop_time.unwrap_or(self.outline.end_time), self.read_due_lengths()?);
         let get_due_length = |log| due_lengths.get(&log).copied().unwrap_or(0);
         let survivors = self.machines.par_iter().filter(|(charger, _)| survivors.contains(charger));
         let read_replica = |(&charger, machine): (&ChargerId, &Mutex<Machine>)| {
             let options = &machine.lock().options;
-            let firmware = options.open_firmware(&self.world)?;
+            let firmware = options.open_firmware((&self.world).into())?;
             // A power loss may have taken the observations after the charger's last contact.
             let observation = options.observe(&mut Observer::default(), firmware.get_node(), &samples, end_time);
-            self.journal.append(&Entry::Observed(observation));
+            self.supervisor.recorder.record_observation(observation);
             Ok(ReplicaReport::new(
                 charger,
                 firmware.get_node().get_replica(),
@@ -412,13 +429,13 @@ impl<'a> Parties<'a> {
                 get_due_length,
             ))
         };
-        state.replicas = survivors.map(read_replica).collect::<anyhow::Result<_>>()?;
+        state.replicas = Some(Packed::new(&survivors.map(read_replica).collect::<anyhow::Result<_>>()?)?);
         if self.collector.is_some() {
             anyhow::ensure!(
                 !self.scenario.is_destroyed(ChargerId(0)),
                 "the first charger is destroyed, so there is no ledger"
             );
-            let firmware = self.machines[&ChargerId(0)].lock().options.open_firmware(&self.world)?;
+            let firmware = self.machines[&ChargerId(0)].lock().options.open_firmware((&self.world).into())?;
             self.use_clerk(|clerk| {
                 let replica = firmware.get_node().get_replica();
                 (state.ledger_ends, state.driver_indexes) = (list_log_ends(replica), clerk.driver_indexes.clone());

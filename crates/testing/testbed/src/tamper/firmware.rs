@@ -18,7 +18,7 @@ use super::accomplice::SplitLog;
 use super::entries::{self, Forgery, RepeatedTransfer};
 use super::garbage::{self, Garbler};
 use super::{Accomplices, checkpoints, padding, statements};
-use crate::{Firmware, HonestFirmware, Preamble, World};
+use crate::{Firmware, HonestFirmware, Preamble, ChargerWorld};
 
 /// The number of histories, and of destinations, of a double transfer.
 const TRANSFER_BRANCH_COUNT: usize = 3;
@@ -26,7 +26,7 @@ const TRANSFER_BRANCH_COUNT: usize = 3;
 const RELEASE_INTERVAL_S: i64 = 4 * 3_600;
 
 pub(super) struct TamperedFirmware {
-    world: World,
+    world: ChargerWorld,
     own_faults: Vec<Fault>,
     accomplices: Accomplices,
     rng: ChaCha8Rng,
@@ -56,7 +56,7 @@ pub(super) struct TamperedFirmware {
 }
 
 impl TamperedFirmware {
-    pub fn new(world: &World, own_faults: Vec<Fault>, accomplices: Accomplices, mut first: HonestFirmware) -> Self {
+    pub fn new(world: &ChargerWorld, own_faults: Vec<Fault>, accomplices: Accomplices, mut first: HonestFirmware) -> Self {
         first.charger.get_node_mut().collude_with(accomplices.chargers.clone());
         let mut rng = ChaCha8Rng::from_seed(first.get_node().get_identity().secret_key.derive("tamper", &()));
         Self {

@@ -24,7 +24,7 @@ pub(crate) use self::accomplice::Accomplice;
 pub use self::accomplice::AccompliceVisit;
 use self::firmware::TamperedFirmware;
 pub(crate) use self::garbage::Garbler;
-use crate::{Firmware, HonestFirmware, World};
+use crate::{ChargerWorld, Firmware, HonestFirmware, World};
 
 /// A function with the signature of [`open_firmware`].
 pub type FirmwareOpener<'a> = dyn Fn(&World, (ChargerId, &QuorumPolicy), &[Fault], (Disks, Box<dyn Disk>)) -> anyhow::Result<Box<dyn Firmware>>
@@ -35,16 +35,25 @@ pub type FirmwareOpener<'a> = dyn Fn(&World, (ChargerId, &QuorumPolicy), &[Fault
 /// own part and its accomplices.
 pub fn open_firmware(
     world: &World,
+    charger: (ChargerId, &QuorumPolicy),
+    faults: &[Fault],
+    disks: (Disks, Box<dyn Disk>),
+) -> anyhow::Result<Box<dyn Firmware>> {
+    open_charger_firmware(world.into(), charger, faults, disks)
+}
+
+pub(crate) fn open_charger_firmware(
+    world: ChargerWorld,
     (charger, policy): (ChargerId, &QuorumPolicy),
     faults: &[Fault],
     (disks, meter_disk): (Disks, Box<dyn Disk>),
 ) -> anyhow::Result<Box<dyn Firmware>> {
-    let honest = HonestFirmware::open(world, policy, disks, meter_disk)?;
+    let honest = HonestFirmware::open(world.clone(), policy, disks, meter_disk)?;
     let own_faults =
         Vec::from_iter(faults.iter().filter(|fault| fault.target == charger.0 && fault.kind.is_tampering()).cloned());
     Ok(match own_faults.is_empty() {
         true => Box::new(honest),
-        false => Box::new(TamperedFirmware::new(world, own_faults, Accomplices::new(world, faults), honest)),
+        false => Box::new(TamperedFirmware::new(&world, own_faults, Accomplices::new(&world, faults), honest)),
     })
 }
 
@@ -58,15 +67,15 @@ struct Accomplices {
 }
 
 impl Accomplices {
-    fn new(world: &World, faults: &[Fault]) -> Self {
+    fn new(world: &ChargerWorld, faults: &[Fault]) -> Self {
         let list_targets = |select: fn(&FaultKind) -> bool| {
             BTreeSet::from_iter(faults.iter().filter(|fault| select(&fault.kind)).map(|fault| fault.target))
         };
-        let is_founder = |&driver: &DriverId| world.network.openings.get_member(driver).is_some();
+        let is_founder = |&driver: &DriverId| matches!(world.network.openings.read_founder(driver), Ok(Some(_)));
         let founders = list_targets(FaultKind::is_cheating).into_iter().map(DriverId).filter(is_founder);
         Self {
             chargers: list_targets(FaultKind::is_tampering).into_iter().map(ChargerId).collect(),
-            drivers: founders.map(|driver| (driver, world.derive_phone_key(driver.0, 0))).collect(),
+            drivers: founders.map(|driver| (driver, world.derive_first_phone_key(driver))).collect(),
             has_forker: !list_targets(|kind| matches!(kind, FaultKind::Equivocate { .. } | FaultKind::DoubleTransfer))
                 .is_empty(),
         }
