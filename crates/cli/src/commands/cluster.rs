@@ -11,12 +11,14 @@ use anyhow::Context;
 use cowbridge_audit::Report;
 use cowbridge_scenario::Scenario;
 use cowbridge_testbed::cluster::{
-    HostInput, HostOptions, HostStatus, MergedRun, Setup, SetupFile, TemporaryDirectory, Timeouts, hold_temporary_directory,
-    merge_journals, request_stop, run_charger_process, run_host,
+    HostInput, HostOptions, HostStatus, MergedRun, Setup, SetupFile, TemporaryDirectory, Timeouts,
+    hold_temporary_directory, merge_journals, request_stop, run_charger_process, run_host,
 };
 
 use super::progress::run_step;
-use super::replay::{ReplayArguments, load_scenario, print_report, save_quorum_sets, save_record, start_replay_progress};
+use super::replay::{
+    ReplayArguments, load_scenario, print_report, save_quorum_sets, save_record, start_replay_progress,
+};
 
 /// A contact alternates between phone, charger and fsync, so it keeps less than one core busy.
 const WORKERS_PER_CORE: usize = 2;
@@ -157,7 +159,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Some(Command::Prepare { replay, host_count }) => {
             let path = replay.output_directory.join("setup.bin");
             let (scenario, setup) = create_setup(&replay)?;
-            run_step("Writing the setup file", || SetupFile::new(scenario, setup, host_count.map(usize::from))?.save(&path))?;
+            run_step("Writing the setup file", || {
+                SetupFile::new(scenario, setup, host_count.map(usize::from))?.save(&path)
+            })?;
             println!(
                 "{}",
                 if replay.json { serde_json::json!({ "setup": path }).to_string() } else { path.display().to_string() }
@@ -175,13 +179,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 fn create_setup(replay: &ReplayArguments) -> anyhow::Result<(Scenario, Setup)> {
     let (scenario, quorum_sets) = replay.prepare_replay()?;
     let allowance = replay.plan_allowance(&scenario)?;
-    let mut setup = run_step("Placing the opening balances", || Setup::new(&scenario, quorum_sets, replay.seed, allowance))?;
+    let mut setup =
+        run_step("Placing the opening balances", || Setup::new(&scenario, quorum_sets, replay.seed, allowance))?;
     setup.office_commands = replay.read_office_commands(&scenario)?;
     setup.voting_rules = replay.voting.get_rules();
     Ok((scenario, setup))
 }
 
-fn merge_run(MergeArguments { scenario: scenario_directory, paths, output_directory, json }: MergeArguments) -> anyhow::Result<ExitCode> {
+fn merge_run(
+    MergeArguments { scenario: scenario_directory, paths, output_directory, json }: MergeArguments,
+) -> anyhow::Result<ExitCode> {
     let (SetupFile { setup, .. }, scenario) = SetupFile::load(&paths.setup)?;
     if let Some(directory) = scenario_directory {
         let given = load_scenario(&directory)?;

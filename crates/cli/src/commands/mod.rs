@@ -14,10 +14,10 @@ mod office;
 mod office_events;
 mod phone;
 mod planner_inputs;
-mod proof;
-mod release;
 #[cfg(feature = "testbed")]
 mod progress;
+mod proof;
+mod release;
 mod replay;
 #[cfg(feature = "testbed")]
 mod scenario;

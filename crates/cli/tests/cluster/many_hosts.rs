@@ -188,7 +188,8 @@ fn rejects_inconsistent_arguments_and_data() {
     assert_error(&format!("cluster host {SETUP} {host} 0"), "holds the data of another replay");
     assert_error("cluster stop --data-directory prepared", "prepared is not the data directory of the first host");
     let contacts = cluster.fixture.read_file("scenario/contacts.csv");
-    std::fs::write(cluster.fixture.get_path("scenario/contacts.csv"), contacts.trim_end().rsplit_once('\n').unwrap().0).unwrap();
+    std::fs::write(cluster.fixture.get_path("scenario/contacts.csv"), contacts.trim_end().rsplit_once('\n').unwrap().0)
+        .unwrap();
     assert_error(
         &format!("cluster merge scenario {SETUP} --data-directory host-0 --output-directory record"),
         "was not prepared for the scenario",

@@ -17,8 +17,8 @@ pub use check::{Findings, Status, Verdict, Verdicts, check_record};
 pub use error::AuditError;
 pub use head_probes::HeadProbes;
 pub use record::{
-    AbandonedLog, Allowance, Balance, ChargerCost, Conviction, Difference, Finality, Grant, GrantKind, Hash, LateLength, LedgerRow,
-    LogEnd, Metrics, Outcome, PAYMENT_OPERATION, PlugIn, Progress, Receipt, Replica, RunKind, RunOrigin, RunRecord,
-    Update, UpdateKind,
+    AbandonedLog, Allowance, Balance, ChargerCost, Conviction, Difference, Finality, Grant, GrantKind, Hash,
+    LateLength, LedgerRow, LogEnd, Metrics, Outcome, PAYMENT_OPERATION, PlugIn, Progress, Receipt, Replica, RunKind,
+    RunOrigin, RunRecord, Update, UpdateKind,
 };
 pub use report::{Report, write_report};

@@ -137,10 +137,9 @@ impl Schedule {
         let split_logs = Vec::from_iter(scenario.faults.iter().filter(|fault| fault.kind.has_accomplice()));
         for tour in split_logs.chunk_by(|first, second| first.time == second.time) {
             let collections = tour.iter().map(|fault| (ChargerId(fault.target), AccompliceVisit::Collect));
-            let deliveries =
-                [AccompliceVisit::DeliverPrefixes, AccompliceVisit::DeliverSuffixes].into_iter().flat_map(|visit| {
-                    scenario.list_chargers().map(move |charger| (charger, visit))
-                });
+            let deliveries = [AccompliceVisit::DeliverPrefixes, AccompliceVisit::DeliverSuffixes]
+                .into_iter()
+                .flat_map(|visit| scenario.list_chargers().map(move |charger| (charger, visit)));
             let stops = collections.chain(deliveries);
             events.extend(stops.map(|(charger, visit)| ((tour[0].time, 1), EventKind::Accomplice { charger, visit })));
         }
@@ -154,10 +153,7 @@ impl Schedule {
         events.extend(online_contacts.map(|(index, contact)| ((contact.time, 1), EventKind::OnlineContact(index))));
         let mut next_round_time = 0;
         for (index, contact) in scenario.contacts.iter().enumerate() {
-            events.push((
-                (contact.time, 2 * index + 2),
-                EventKind::Contact { index, is_fatal: is_fatal[index] },
-            ));
+            events.push(((contact.time, 2 * index + 2), EventKind::Contact { index, is_fatal: is_fatal[index] }));
             if contact.charger == ChargerId(0) && contact.time >= next_round_time {
                 next_round_time = contact.time + OFFICE_INTERVAL_S;
                 events.push(((contact.time, 2 * index + 3), EventKind::OfficeRound));

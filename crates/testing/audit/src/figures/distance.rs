@@ -33,24 +33,31 @@ pub struct GroupDelays {
 
 /// Returns `None` if there are no other valleys, or if one has no position.
 pub(super) fn measure_by_distance(run: &Run, limit: &Limit) -> Option<DelaysByDistance> {
-    let (valleys, is_near) = mark_nearest_valleys(run.scenario).filter(|(_, is_near)| is_near.len() > NEAREST_VALLEY_COUNT)?;
+    let (valleys, is_near) =
+        mark_nearest_valleys(run.scenario).filter(|(_, is_near)| is_near.len() > NEAREST_VALLEY_COUNT)?;
     let (valleys, is_near) = (&valleys, &is_near);
     let [nearest, others] = [true, false].map(|is_nearest| {
         let pairs = run.sampled_sessions.iter().flat_map(|session| {
             let is_included =
                 move |observer: ChargerId| is_near[valleys[observer]][valleys[session.plug_in.charger]] == is_nearest;
-            (0..run.survivors.len()).filter(move |&index| is_included(run.survivors[index])).map(move |index| (session, index))
+            (0..run.survivors.len())
+                .filter(move |&index| is_included(run.survivors[index]))
+                .map(move |index| (session, index))
         });
         let measured_hours: Distribution =
             pairs.clone().map(|(session, index)| compute_delay_hours(session, session.final_times[index])).collect();
         let limit_hours: Distribution = (pairs.clone())
-            .map(|(session, index)| get_limit_hours(limit, Stage::Finality, session.contact_index, run.survivors[index]))
+            .map(|(session, index)| {
+                get_limit_hours(limit, Stage::Finality, session.contact_index, run.survivors[index])
+            })
             .collect();
         GroupDelays {
             p50_ratio_to_limit: compute_ratio(measured_hours.p50, limit_hours.p50),
             p99_ratio_to_limit: compute_ratio(measured_hours.p99, limit_hours.p99),
             measured_hours,
-            certified_hours: pairs.map(|(session, index)| compute_delay_hours(session, session.certified_times[index])).collect(),
+            certified_hours: pairs
+                .map(|(session, index)| compute_delay_hours(session, session.certified_times[index]))
+                .collect(),
             limit_hours,
         }
     });
@@ -75,7 +82,8 @@ fn mark_nearest_valleys(scenario: &Scenario) -> Option<(Vec<usize>, Vec<Vec<bool
     };
     let directions: Vec<[f64; 3]> = sums.iter().map(normalize).collect::<Option<_>>()?;
     let mark_nearest = |(origin, direction): (usize, &[f64; 3])| {
-        let compute_cosine = |valley: usize| if valley == origin { 2.0 } else { multiply(direction, &directions[valley]) };
+        let compute_cosine =
+            |valley: usize| if valley == origin { 2.0 } else { multiply(direction, &directions[valley]) };
         let (mut order, mut is_near) = (Vec::from_iter(0..directions.len()), vec![false; directions.len()]);
         order.sort_by(|&a, &b| compute_cosine(b).total_cmp(&compute_cosine(a)));
         order.into_iter().take(NEAREST_VALLEY_COUNT).for_each(|valley| is_near[valley] = true);

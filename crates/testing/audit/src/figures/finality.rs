@@ -2,7 +2,9 @@
 
 use cowbridge_ids::ChargerId;
 use cowbridge_scenario::Road;
-use cowbridge_slices::{FINALITY_EXCHANGE_COUNT, Limit, QuorumPlan, RoadSides, SCP_EXCHANGE_COUNT, Stage, compute_limit};
+use cowbridge_slices::{
+    FINALITY_EXCHANGE_COUNT, Limit, QuorumPlan, RoadSides, SCP_EXCHANGE_COUNT, Stage, compute_limit,
+};
 use serde::Serialize;
 
 use super::distance::measure_by_distance;

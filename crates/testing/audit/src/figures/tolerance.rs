@@ -48,8 +48,11 @@ impl From<&SmallestSet> for SetSize {
 pub fn measure_tolerance(run: &Run, plan: &QuorumPlan) -> Tolerance {
     let roster = TrafficHistory::new(&run.scenario.chargers, &[]);
     let reduce_valley = |valley| reduce_system(&plan.list_sets(valley));
-    let (backbones, systems): (Vec<_>, Vec<_>) = plan.list_roster_systems(&roster).into_par_iter().map(reduce_valley).unzip();
-    let (tampered, destroyed): (Vec<_>, Vec<_>) = run.scenario.list_chargers()
+    let (backbones, systems): (Vec<_>, Vec<_>) =
+        plan.list_roster_systems(&roster).into_par_iter().map(reduce_valley).unzip();
+    let (tampered, destroyed): (Vec<_>, Vec<_>) = run
+        .scenario
+        .list_chargers()
         .filter(|&charger| !run.is_survivor[charger])
         .partition(|&charger| run.is_tampered[charger]);
     let analyses: Vec<Analysis> = systems.par_iter().map(|sets| analyze_quorum_sets(sets)).collect();

@@ -5,11 +5,11 @@ use std::path::Path;
 
 use cowbridge_scenario::Scenario;
 use cowbridge_slices::VotingRules;
-use cowbridge_tables::{Table, TableError, write_table};
-use rayon::prelude::*;
+use cowbridge_tables::TableError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::chunks::{load_file, write_file};
 use super::rows::{RecordRow, Resolver};
 use super::{Balance, RunRecord};
 use crate::error::{AuditError, ignore_missing, write_json};
@@ -25,50 +25,39 @@ const TAMPERED_FINALITY_FILE: &str = "tampered_finality.csv";
 const METRICS_FILE: &str = "metrics.json";
 const SAMPLED_CONTACTS_FILE: &str = "sampled_contacts.json";
 
-type FileTask<'a> = Box<dyn FnOnce() -> Result<(), AuditError> + Send + 'a>;
-
-/// Returns the error of the first task that fails.
-fn run_in_parallel(tasks: Vec<FileTask>) -> Result<(), AuditError> {
-    tasks.into_par_iter().with_max_len(1).map(|task| task()).collect::<Vec<_>>().into_iter().collect()
-}
-
-/// Returns a task that stores the result of `load` in `target`.
-fn load_into<'a, T: Send>(target: &'a mut T, load: impl FnOnce() -> Result<T, TableError> + Send + 'a) -> FileTask<'a> {
-    Box::new(move || Ok(load().map(|value| *target = value)?))
-}
-
 impl RunRecord {
     /// Creates `directory` and writes the record. Optional files of an earlier run are removed.
     pub fn write(&self, directory: &Path, scenario: &Scenario) -> Result<(), AuditError> {
         fs::create_dir_all(directory).map_err(|error| AuditError::Io { path: directory.into(), error })?;
-        run_in_parallel(vec![
-            Box::new(|| Ok(write_rows(directory, scenario, &self.plug_ins)?)),
-            Box::new(|| Ok(write_rows(directory, scenario, &self.ledger)?)),
-            Box::new(|| write_optional_rows(directory, scenario, &self.log_ends)),
-            Box::new(|| match &self.office_ledger {
-                Some(rows) => Ok(write_file(&directory.join(OFFICE_LEDGER_FILE), scenario, rows)?),
-                None => remove_file(&directory.join(OFFICE_LEDGER_FILE)),
-            }),
-            Box::new(|| write_optional_rows(directory, scenario, &self.updates)),
-            Box::new(|| Ok(write_rows(directory, scenario, &self.convictions)?)),
-            Box::new(|| Ok(write_rows(directory, scenario, &self.finality)?)),
-            Box::new(|| write_optional_file(&directory.join(APPLIED_FILE), scenario, &self.applied)),
-            Box::new(|| write_optional_file(&directory.join(CERTIFIED_FILE), scenario, &self.certified)),
-        ])?;
+        let (plug_ins, ledger) = rayon::join(
+            || write_rows(directory, scenario, &self.plug_ins),
+            || write_rows(directory, scenario, &self.ledger),
+        );
+        plug_ins.and(ledger)?;
         write_rows(directory, scenario, &self.grants)?;
         write_rows(directory, scenario, &self.replicas)?;
+        write_rows(directory, scenario, &self.finality)?;
+        write_rows(directory, scenario, &self.convictions)?;
         write_optional_rows(directory, scenario, &self.differences)?;
-        write_optional_rows(directory, scenario, &self.charger_costs)?;
+        write_optional_rows(directory, scenario, &self.log_ends)?;
         write_optional_rows(directory, scenario, &self.abandoned_logs)?;
         write_optional_file(&directory.join(TAMPERED_FINALITY_FILE), scenario, &self.tampered_finality)?;
         write_optional_file(&directory.join(LATE_LEDGER_FILE), scenario, &self.late_ledger)?;
         write_optional_rows(directory, scenario, &self.late_lengths)?;
+        match &self.office_ledger {
+            Some(rows) => write_file(&directory.join(OFFICE_LEDGER_FILE), scenario, rows)?,
+            None => remove_file(&directory.join(OFFICE_LEDGER_FILE))?,
+        }
+        write_optional_file(&directory.join(APPLIED_FILE), scenario, &self.applied)?;
+        write_optional_file(&directory.join(CERTIFIED_FILE), scenario, &self.certified)?;
         write_optional_rows(directory, scenario, &self.progress)?;
+        write_optional_rows(directory, scenario, &self.updates)?;
         write_optional_rows(directory, scenario, &self.allowances)?;
         match &self.balances {
             Some(balances) => write_rows(directory, scenario, balances)?,
             None => remove_file(&directory.join(Balance::FILE_NAME))?,
         }
+        write_optional_rows(directory, scenario, &self.charger_costs)?;
         write_optional_json(&directory.join(SAMPLED_CONTACTS_FILE), self.sampled_contacts.as_ref())?;
         write_json(&directory.join(VOTING_RULES_FILE), &self.voting_rules)?;
         write_optional_json(&directory.join(METRICS_FILE), self.metrics.as_ref())
@@ -77,28 +66,26 @@ impl RunRecord {
     /// Reads the record in `directory`. An identifier that `scenario` lacks is an error.
     pub fn load(directory: &Path, scenario: &Scenario) -> Result<Self, AuditError> {
         let resolver = &Resolver::new(scenario);
-        let load_entries = |name| Ok(load_optional_file(&directory.join(name), resolver)?.unwrap_or_default());
-        let mut record = Self::default();
-        run_in_parallel(vec![
-            load_into(&mut record.plug_ins, || load_rows(directory, resolver)),
-            load_into(&mut record.ledger, || load_rows(directory, resolver)),
-            load_into(&mut record.log_ends, || Ok(load_optional_rows(directory, resolver)?.unwrap_or_default())),
-            load_into(&mut record.office_ledger, || load_optional_file(&directory.join(OFFICE_LEDGER_FILE), resolver)),
-            load_into(&mut record.updates, || Ok(load_optional_rows(directory, resolver)?.unwrap_or_default())),
-            load_into(&mut record.convictions, || load_rows(directory, resolver)),
-            load_into(&mut record.finality, || load_rows(directory, resolver)),
-            load_into(&mut record.applied, || load_entries(APPLIED_FILE)),
-            load_into(&mut record.certified, || load_entries(CERTIFIED_FILE)),
-        ])?;
+        let (plug_ins, ledger) = rayon::join(|| load_rows(directory, resolver), || load_rows(directory, resolver));
         Ok(Self {
+            plug_ins: plug_ins?,
             grants: load_rows(directory, resolver)?,
+            ledger: ledger?,
             abandoned_logs: load_optional_rows(directory, resolver)?.unwrap_or_default(),
             late_ledger: load_optional_file(&directory.join(LATE_LEDGER_FILE), resolver)?.unwrap_or_default(),
+            office_ledger: load_optional_file(&directory.join(OFFICE_LEDGER_FILE), resolver)?,
             late_lengths: load_optional_rows(directory, resolver)?.unwrap_or_default(),
             replicas: load_rows(directory, resolver)?,
             differences: load_optional_rows(directory, resolver)?.unwrap_or_default(),
+            log_ends: load_optional_rows(directory, resolver)?.unwrap_or_default(),
+            finality: load_rows(directory, resolver)?,
+            applied: load_optional_file(&directory.join(APPLIED_FILE), resolver)?.unwrap_or_default(),
+            certified: load_optional_file(&directory.join(CERTIFIED_FILE), resolver)?.unwrap_or_default(),
             progress: load_optional_rows(directory, resolver)?.unwrap_or_default(),
-            tampered_finality: load_entries(TAMPERED_FINALITY_FILE)?,
+            updates: load_optional_rows(directory, resolver)?.unwrap_or_default(),
+            tampered_finality: load_optional_file(&directory.join(TAMPERED_FINALITY_FILE), resolver)?
+                .unwrap_or_default(),
+            convictions: load_rows(directory, resolver)?,
             allowances: load_optional_rows(directory, resolver)?.unwrap_or_default(),
             charger_costs: load_optional_rows(directory, resolver)?.unwrap_or_default(),
             sampled_contacts: load_optional_json(&directory.join(SAMPLED_CONTACTS_FILE))?,
@@ -111,17 +98,12 @@ impl RunRecord {
                 },
             ),
             metrics: load_optional_json(&directory.join(METRICS_FILE))?,
-            ..record
         })
     }
 }
 
 fn write_rows<T: RecordRow>(directory: &Path, scenario: &Scenario, rows: &[T]) -> Result<(), TableError> {
     write_file(&directory.join(T::FILE_NAME), scenario, rows)
-}
-
-fn write_file<T: RecordRow>(path: &Path, scenario: &Scenario, rows: &[T]) -> Result<(), TableError> {
-    write_table(path, &[T::COLUMNS, T::OPTIONAL_COLUMNS].concat(), rows, |writer, row| row.write_row(writer, scenario))
 }
 
 fn write_optional_rows<T: RecordRow>(directory: &Path, scenario: &Scenario, rows: &[T]) -> Result<(), AuditError> {
@@ -133,7 +115,7 @@ fn write_optional_file<T: RecordRow>(path: &Path, scenario: &Scenario, rows: &[T
 }
 
 fn load_rows<T: RecordRow>(directory: &Path, resolver: &Resolver) -> Result<Vec<T>, TableError> {
-    Table::open(&directory.join(T::FILE_NAME), T::COLUMNS)?.map_rows(|row| T::parse_row(row, resolver))
+    load_file(&directory.join(T::FILE_NAME), resolver)
 }
 
 fn load_optional_rows<T: RecordRow>(directory: &Path, resolver: &Resolver) -> Result<Option<Vec<T>>, TableError> {
@@ -141,8 +123,7 @@ fn load_optional_rows<T: RecordRow>(directory: &Path, resolver: &Resolver) -> Re
 }
 
 fn load_optional_file<T: RecordRow>(path: &Path, resolver: &Resolver) -> Result<Option<Vec<T>>, TableError> {
-    let table = Table::open_if_exists(path, T::COLUMNS)?;
-    table.map(|table| table.map_rows(|row| T::parse_row(row, resolver))).transpose()
+    path.exists().then(|| load_file(path, resolver)).transpose()
 }
 
 fn write_optional_json(path: &Path, value: Option<&impl Serialize>) -> Result<(), AuditError> {

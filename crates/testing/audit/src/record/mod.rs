@@ -1,5 +1,6 @@
 //! What a run observed. `driver`, `charger` and `observer` are indexes into the run's `Scenario`.
 
+mod chunks;
 mod files;
 mod origin;
 mod rows;

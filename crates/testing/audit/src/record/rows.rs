@@ -1,6 +1,5 @@
 //! The CSV form of each row type.
 
-use std::fs::File;
 use std::io;
 
 use cowbridge_ids::ChargerId;
@@ -8,20 +7,20 @@ use cowbridge_scenario::{Identifiers, Scenario, parse_seconds};
 use cowbridge_tables::{Cell, OrEmpty, Row, TableError, TableWriter};
 
 use super::{
-    AbandonedLog, Allowance, Balance, ChargerCost, Conviction, Difference, Finality, Grant, GrantKind, Hash, LateLength, LedgerRow,
-    LogEnd, Outcome, PlugIn, Progress, Receipt, Replica, Update, UpdateKind,
+    AbandonedLog, Allowance, Balance, ChargerCost, Conviction, Difference, Finality, Grant, GrantKind, Hash,
+    LateLength, LedgerRow, LogEnd, Outcome, PlugIn, Progress, Receipt, Replica, Update, UpdateKind,
 };
 
 /// Keeps sums over any file that fits in memory within `i64`.
 const MAX_ENERGY_WH: i64 = 1 << 36;
 
-pub trait RecordRow: Sized {
+pub trait RecordRow: Send + Sized + Sync {
     const FILE_NAME: &str;
     const COLUMNS: &[&str];
     /// Written after `COLUMNS`. A file may lack them.
     const OPTIONAL_COLUMNS: &[&str] = &[];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()>;
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()>;
     fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError>;
 }
 
@@ -78,7 +77,7 @@ impl RecordRow for PlugIn {
     ];
     const OPTIONAL_COLUMNS: &[&str] = &["is_cut"];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         let receipt = self.get_receipt();
         writer.write_row(&[
             &self.time,
@@ -129,7 +128,7 @@ impl RecordRow for Grant {
     const FILE_NAME: &str = "grants.csv";
     const COLUMNS: &[&str] = &["time", "driver_id", "amount_wh", "kind"];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         let kind = match self.kind {
             GrantKind::Topup => "topup",
             GrantKind::Replacement => "replacement",
@@ -156,7 +155,7 @@ impl RecordRow for Allowance {
     const FILE_NAME: &str = "allowances.csv";
     const COLUMNS: &[&str] = &["charger_id", "cap_wh", "driver_limit_wh"];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         writer.write_row(&[&scenario.get_charger_id(self.charger), &self.cap_wh, &self.driver_limit_wh])
     }
 
@@ -173,7 +172,7 @@ impl RecordRow for LedgerRow {
     const FILE_NAME: &str = "ledger.csv";
     const COLUMNS: &[&str] = &["charger_id", "sequence", "entry_hash", "operation", "driver_id", "debit_wh"];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         let (charger, hash) = (scenario.get_charger_id(self.charger), hex::encode(self.entry_hash));
         let driver = OrEmpty(self.driver.map(|driver| scenario.get_driver_id(driver)));
         writer.write_row(&[&charger, &self.sequence, &hash, &self.operation, &driver, &self.debit_wh])
@@ -196,7 +195,7 @@ impl RecordRow for Replica {
     const COLUMNS: &[&str] = &["charger_id", "final_entry_count", "ledger_digest"];
     const OPTIONAL_COLUMNS: &[&str] = &["honest_digest", "certified_digest"];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         writer.write_row(&[
             &scenario.get_charger_id(self.charger),
             &self.final_entry_count,
@@ -228,7 +227,7 @@ impl RecordRow for ChargerCost {
         "cpu_us",
     ];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         writer.write_row(&[
             &scenario.get_charger_id(self.charger),
             &self.applied_valley_count,
@@ -255,7 +254,7 @@ impl RecordRow for Difference {
     const FILE_NAME: &str = "differences.csv";
     const COLUMNS: &[&str] = &["observer_id", "charger_id", "final_length", "held_length"];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         let (observer, charger) = (scenario.get_charger_id(self.observer), scenario.get_charger_id(self.charger));
         writer.write_row(&[&observer, &charger, &self.final_length, &self.held_length])
     }
@@ -274,7 +273,7 @@ impl RecordRow for LateLength {
     const FILE_NAME: &str = "late_lengths.csv";
     const COLUMNS: &[&str] = &["observer_id", "charger_id", "final_length"];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         let (observer, charger) = (scenario.get_charger_id(self.observer), scenario.get_charger_id(self.charger));
         writer.write_row(&[&observer, &charger, &self.final_length])
     }
@@ -292,7 +291,7 @@ impl RecordRow for AbandonedLog {
     const FILE_NAME: &str = "abandoned_logs.csv";
     const COLUMNS: &[&str] = &["charger_id", "final_length", "length", "successor_log"];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         let charger = scenario.get_charger_id(self.charger);
         writer.write_row(&[&charger, &self.final_length, &self.length, &OrEmpty(self.successor_log)])
     }
@@ -311,7 +310,7 @@ impl RecordRow for Finality {
     const FILE_NAME: &str = "finality.csv";
     const COLUMNS: &[&str] = &["time", "observer_id", "charger_id", "sequence", "entry_hash"];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         let (observer, charger) = (scenario.get_charger_id(self.observer), scenario.get_charger_id(self.charger));
         writer.write_row(&[&self.time, &observer, &charger, &self.sequence, &hex::encode(self.entry_hash)])
     }
@@ -331,7 +330,7 @@ impl RecordRow for Progress {
     const FILE_NAME: &str = "progress.csv";
     const COLUMNS: &[&str] = &["time", "observer_id", "held_entry_count", "final_entry_count"];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         let observer = scenario.get_charger_id(self.observer);
         writer.write_row(&[&self.time, &observer, &self.held_entry_count, &self.final_entry_count])
     }
@@ -350,7 +349,7 @@ impl RecordRow for Update {
     const FILE_NAME: &str = "updates.csv";
     const COLUMNS: &[&str] = &["time", "observer_id", "kind", "peer_id", "number"];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         let peer = OrEmpty(self.peer.map(|peer| scenario.get_charger_id(peer)));
         writer.write_row(&[
             &self.time,
@@ -380,7 +379,7 @@ impl RecordRow for LogEnd {
     const COLUMNS: &[&str] = &["observer_id", "charger_id", "final_length", "final_hash", "held_length"];
     const OPTIONAL_COLUMNS: &[&str] = &["unapplied_count", "applied_length", "certified_length"];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         let (observer, charger) = (scenario.get_charger_id(self.observer), scenario.get_charger_id(self.charger));
         let hash = OrEmpty(self.final_hash.map(hex::encode));
         writer.write_row(&[
@@ -415,7 +414,7 @@ impl RecordRow for Conviction {
     const FILE_NAME: &str = "convictions.csv";
     const COLUMNS: &[&str] = &["time", "observer_id", "charger_id"];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         writer.write_row(&[&self.time, &scenario.get_charger_id(self.observer), &scenario.get_charger_id(self.charger)])
     }
 
@@ -432,7 +431,7 @@ impl RecordRow for Balance {
     const FILE_NAME: &str = "balances.csv";
     const COLUMNS: &[&str] = &["driver_id", "granted_wh", "spent_wh", "escrow_wh", "in_transit_wh", "written_off_wh"];
 
-    fn write_row(&self, writer: &mut TableWriter<File>, scenario: &Scenario) -> io::Result<()> {
+    fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         let Self { driver, granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh } = self;
         let driver = scenario.get_driver_id(*driver);
         writer.write_row(&[&driver, granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh])

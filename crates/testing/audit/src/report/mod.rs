@@ -16,8 +16,8 @@ use serde::Serialize;
 use crate::check::{Verdicts, check_run};
 use crate::error::{AuditError, write_file, write_json};
 use crate::figures::{
-    self, AllowanceUse, Backlog, ChargerCosts, Cost, Distribution, FaultActivity, NEAREST_VALLEY_COUNT, ServedShare, TimeToCertification, TimeToFinality,
-    TimeToProof, Timeliness, Tolerance, UrgentUpdates,
+    self, AllowanceUse, Backlog, ChargerCosts, Cost, Distribution, FaultActivity, NEAREST_VALLEY_COUNT, ServedShare,
+    TimeToCertification, TimeToFinality, TimeToProof, Timeliness, Tolerance, UrgentUpdates,
 };
 use crate::record::{RunOrigin, RunRecord};
 use crate::run::Run;
@@ -242,7 +242,8 @@ impl Report {
 
 fn describe_charger_costs(costs: &ChargerCosts) -> Vec<(&'static str, String, String)> {
     let shares = [costs.applied_share, costs.followed_share, costs.certified_share].map(Some).map(format_share);
-    let mut headlines = vec![("Valley states", shares.join(" / "), "applied / followed / certified, at the end".into())];
+    let mut headlines =
+        vec![("Valley states", shares.join(" / "), "applied / followed / certified, at the end".into())];
     for (label, values, unit) in
         [("Charger memory, p50 / max", &costs.peak_memory_mb, "MB"), ("Charger CPU time, p50 / max", &costs.cpu_s, "s")]
     {

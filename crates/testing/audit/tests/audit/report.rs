@@ -217,7 +217,8 @@ fn splits_the_time_to_finality_by_distance_once_there_are_distant_valleys() {
     let report = Report::new(&scenario, &record, &plan);
     let groups = report.time_to_finality.by_distance.as_ref().unwrap();
     let is_at_first = |index: &usize| scenario.contacts[*index].charger == ChargerId(0);
-    let sessions = scenario.select_sampled_contacts().into_iter().filter(|&it| record.plug_ins[it].get_receipt().is_some());
+    let sessions =
+        scenario.select_sampled_contacts().into_iter().filter(|&it| record.plug_ins[it].get_receipt().is_some());
     let distant_count: usize = sessions.map(|index| if is_at_first(&index) { 2 } else { 1 }).sum();
     assert_eq!((groups.others.measured_hours.count, groups.others.limit_hours.count), (distant_count, distant_count));
     assert_eq!(groups.nearest.measured_hours.count, 9 - distant_count);

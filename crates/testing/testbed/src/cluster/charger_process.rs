@@ -82,7 +82,8 @@ impl ProcessUsage {
     /// Measures this process. `getrusage` would include the peak memory of the parent before `exec`.
     pub fn measure() -> io::Result<Self> {
         let status = std::fs::read_to_string("/proc/self/status")?;
-        let peak_kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")?.trim().parse().ok());
+        let peak_kib =
+            status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")?.trim().parse().ok());
         let peak_kib: u64 = peak_kib.ok_or_else(|| io::Error::other("/proc/self/status has no VmHWM"))?;
         let cpu_time = Duration::from(clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID)?);
         Ok(Self { cpu_us: cpu_time.as_micros() as u64, peak_memory_bytes: peak_kib * 1_024 })

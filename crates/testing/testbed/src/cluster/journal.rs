@@ -4,16 +4,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use cowbridge_audit::{self as audit, Metrics};
-use cowbridge_protocol::{ChargerId, DriverId};
 use cowbridge_protocol::codec::{decode, encode};
+use cowbridge_protocol::{ChargerId, DriverId};
 use cowbridge_storage::frames::{encode_frame, read_frames};
 use cowbridge_storage::{Disk, FileDisk};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::charger_process::ProcessUsage;
-use super::packed::Packed;
 use super::office::{OfficeChange, OfficeRequest};
+use super::packed::Packed;
 use super::phones::DriverSnapshot;
 use super::setup::RunId;
 use crate::{LogEnd, Observation, ReplicaReport, Sample};

@@ -12,8 +12,6 @@ pub(super) const FIRST_HOST: usize = 0;
 const MAX_PHONE_COUNT_PERCENT: usize = 130;
 /// The most work on one host, relative to the mean.
 const MAX_LOAD_PERCENT: usize = 102;
-/// The part of a mean charger's weight that does not depend on its contacts, relative to the part that does.
-const FIXED_WEIGHT_FACTOR: usize = 3;
 /// From this many hosts on, the office, the heartbeats and the journals are work enough for the first host.
 const MIN_HOST_COUNT_WITH_DEDICATED_OFFICE: usize = 64;
 
@@ -31,16 +29,17 @@ fn is_dedicated(host: usize, host_count: usize) -> bool {
     host == FIRST_HOST && host_count >= MIN_HOST_COUNT_WITH_DEDICATED_OFFICE
 }
 
-/// Sorts the chargers by valley, and cuts them into runs of equal weight. Most of the weight is the same for each, because
+/// Sorts the chargers by valley, and cuts them into runs of equal weight. Half of the weight is the same for each, because
 /// a charger's memory and disk follow the ledger and not its contacts.
 fn assign_chargers(scenario: &Scenario, contact_counts: &[usize], host_count: usize) -> Vec<usize> {
-    let fixed_weight = FIXED_WEIGHT_FACTOR * scenario.contacts.len() / contact_counts.len() + 1;
+    let fixed_weight = scenario.contacts.len() / contact_counts.len() + 1;
     let get_weight = |charger: usize| fixed_weight + contact_counts[charger];
     let (valleys, _) = index_valleys(scenario);
     let mut order = Vec::from_iter(0..contact_counts.len());
     order.sort_by_key(|&charger| valleys[charger]);
     let mut hosts = vec![FIRST_HOST; order.len()];
-    let (mut host, mut host_weight, mut remaining_weight) = (FIRST_HOST, 0, (0..order.len()).map(get_weight).sum::<usize>());
+    let (mut host, mut host_weight, mut remaining_weight) =
+        (FIRST_HOST, 0, (0..order.len()).map(get_weight).sum::<usize>());
     for charger in order {
         let is_full = host_weight + get_weight(charger) / 2 > remaining_weight / (host_count - host);
         if host_weight > 0 && (is_full || is_dedicated(host, host_count)) {
@@ -57,7 +56,12 @@ fn assign_chargers(scenario: &Scenario, contact_counts: &[usize], host_count: us
 /// A contact is two units of load for the phone's host, and one for the charger's, which has one more per mean contact. The
 /// contacts of a tampered charger run one at a time, so they are on the longest chain of events. Those of the busiest one
 /// on each host count four more, which leaves that host idle cores.
-fn assign_phones(scenario: &Scenario, contact_counts: &[usize], charger_hosts: &[usize], host_count: usize) -> Vec<usize> {
+fn assign_phones(
+    scenario: &Scenario,
+    contact_counts: &[usize],
+    charger_hosts: &[usize],
+    host_count: usize,
+) -> Vec<usize> {
     let (mut loads, mut longest_chains) = (vec![0; host_count], vec![0; host_count]);
     for (&host, &contact_count) in charger_hosts.iter().zip(contact_counts) {
         loads[host] += contact_count + scenario.contacts.len() / contact_counts.len();

@@ -18,7 +18,9 @@ use cowbridge_storage::FileDisk;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use super::charger_process::{ChargerOptions, ChargerReport, DATA_DIRECTORY, ProcessUsage, SECURE_DIRECTORY, remove_directory};
+use super::charger_process::{
+    ChargerOptions, ChargerReport, DATA_DIRECTORY, ProcessUsage, SECURE_DIRECTORY, remove_directory,
+};
 use super::host::Input;
 use super::journal::{Entry, Journal};
 use super::recorder::{DeferredRows, Recorder};
@@ -143,10 +145,13 @@ fn start_process(options: &ChargerOptions, supervisor: &Supervisor) -> anyhow::R
         anyhow::bail!("it ended before it was listening");
     };
     let (charger, is_exit_expected) = (options.charger, process.is_exit_expected.clone());
-    let (journal, recorder, inputs) = (supervisor.journal.clone(), supervisor.recorder.clone(), supervisor.inputs.clone());
+    let (journal, recorder, inputs) =
+        (supervisor.journal.clone(), supervisor.recorder.clone(), supervisor.inputs.clone());
     process.port = port;
     process.report_reader = Some(std::thread::spawn(move || {
-        if !forward_reports(charger, reports, (&journal, &recorder), &inputs) && !is_exit_expected.load(Ordering::SeqCst) {
+        if !forward_reports(charger, reports, (&journal, &recorder), &inputs)
+            && !is_exit_expected.load(Ordering::SeqCst)
+        {
             _ = inputs.send(Input::Failure(anyhow::anyhow!("the process of charger={charger} ended unexpectedly")));
         }
     }));
@@ -154,12 +159,19 @@ fn start_process(options: &ChargerOptions, supervisor: &Supervisor) -> anyhow::R
 }
 
 /// Runs until the process ends. Returns whether it announced a crash.
-fn forward_reports(charger: ChargerId, mut reports: BufReader<ChildStdout>, (journal, recorder): (&Journal, &Recorder), inputs: &Sender<Input>) -> bool {
+fn forward_reports(
+    charger: ChargerId,
+    mut reports: BufReader<ChildStdout>,
+    (journal, recorder): (&Journal, &Recorder),
+    inputs: &Sender<Input>,
+) -> bool {
     let (mut metrics, mut is_crashing) = (Metrics::default(), false);
     let (mut usage, mut deferred_rows) = (ProcessUsage::default(), DeferredRows::default());
     while let Ok(report) = read_value(&mut reports) {
         match report {
-            ChargerReport::Observed { observation, time } => recorder.record_step(observation, time, &mut deferred_rows),
+            ChargerReport::Observed { observation, time } => {
+                recorder.record_step(observation, time, &mut deferred_rows)
+            }
             ChargerReport::ContactEnded { event, metrics: totals, usage: latest_usage } => {
                 (metrics, usage) = (totals, latest_usage);
                 _ = inputs.send(Input::ContactEnded(event));

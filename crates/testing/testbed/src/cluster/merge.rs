@@ -12,9 +12,9 @@ use serde::Serialize;
 
 use super::Setup;
 use super::charger_process::ProcessUsage;
-use super::packed::Packed;
 use super::journal::{Entry, read_entries};
 use super::layout::{FIRST_HOST, assign_hosts};
+use super::packed::Packed;
 use super::steps::Step;
 use crate::{Driver, EventKind, LogEnd, ReplicaReport, Schedule};
 

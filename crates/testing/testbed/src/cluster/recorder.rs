@@ -52,7 +52,8 @@ impl Recorder {
 
     /// Journals what a process has observed at `time`, apart from what it moves to `deferred`.
     pub fn record_step(&self, mut observation: Observation, time: i64, deferred: &mut DeferredRows) {
-        let is_deferred = |_: &_, row: &mut Finality| !(row.charger.0 + row.observer.0).is_multiple_of(self.live_pair_stride);
+        let is_deferred =
+            |_: &_, row: &mut Finality| !(row.charger.0 + row.observer.0).is_multiple_of(self.live_pair_stride);
         deferred.0.extend(observation.due_entries.extract_if(.., is_deferred));
         if time > self.drain_midpoint_time {
             observation.due_entries.append(&mut deferred.0);

@@ -72,13 +72,16 @@ impl Steps {
     }
 
     fn count_earlier_steps(&self, event: u32) -> usize {
-        let get_start = |bucket: usize| self.bucket_starts.get(bucket).map_or(self.steps.len(), |&start| start as usize);
+        let get_start =
+            |bucket: usize| self.bucket_starts.get(bucket).map_or(self.steps.len(), |&start| start as usize);
         let bucket = (event / BUCKET_EVENT_COUNT) as usize;
-        get_start(bucket) + self.steps[get_start(bucket)..get_start(bucket + 1)].partition_point(|step| step.event < event)
+        get_start(bucket)
+            + self.steps[get_start(bucket)..get_start(bucket + 1)].partition_point(|step| step.event < event)
     }
 
     pub fn get_range(&self, events: RangeInclusive<u32>) -> &[Step] {
-        let [start, end] = [*events.start(), events.end().saturating_add(1)].map(|event| self.count_earlier_steps(event));
+        let [start, end] =
+            [*events.start(), events.end().saturating_add(1)].map(|event| self.count_earlier_steps(event));
         &self.steps[start..end.max(start)]
     }
 

@@ -23,8 +23,8 @@ use super::layout::FIRST_HOST;
 use super::machine::{Machine, Supervisor};
 use super::office::{JournaledOffice, OfficeRequest};
 use super::packed::Packed;
-use super::recorder::Recorder;
 use super::phones::{HostedDriver, PendingRequest};
+use super::recorder::Recorder;
 use super::samples::Samples;
 use super::sequencer::Task;
 use super::share::{Outline, Share};
@@ -191,7 +191,8 @@ impl<'a> Parties<'a> {
 
     fn open_machines(&mut self, setup: &Setup, progress: &Progress) -> anyhow::Result<()> {
         let (scenario, options) = (self.scenario, self.options);
-        let chargers = scenario.list_chargers().filter(|&charger| self.outline.party_hosts[charger] == options.host_index);
+        let chargers =
+            scenario.list_chargers().filter(|&charger| self.outline.party_hosts[charger] == options.host_index);
         for (rank, charger) in chargers.enumerate() {
             let port = options.first_charger_port.map_or(0, |first_port| usize::from(first_port) + rank);
             let port = port.try_into().with_context(|| format!("charger={charger} would need port={port}"))?;

@@ -18,7 +18,7 @@ use super::accomplice::SplitLog;
 use super::entries::{self, Forgery, RepeatedTransfer};
 use super::garbage::{self, Garbler};
 use super::{Accomplices, checkpoints, padding, statements};
-use crate::{Firmware, HonestFirmware, Preamble, ChargerWorld};
+use crate::{ChargerWorld, Firmware, HonestFirmware, Preamble};
 
 /// The number of histories, and of destinations, of a double transfer.
 const TRANSFER_BRANCH_COUNT: usize = 3;
@@ -56,7 +56,12 @@ pub(super) struct TamperedFirmware {
 }
 
 impl TamperedFirmware {
-    pub fn new(world: &ChargerWorld, own_faults: Vec<Fault>, accomplices: Accomplices, mut first: HonestFirmware) -> Self {
+    pub fn new(
+        world: &ChargerWorld,
+        own_faults: Vec<Fault>,
+        accomplices: Accomplices,
+        mut first: HonestFirmware,
+    ) -> Self {
         first.charger.get_node_mut().collude_with(accomplices.chargers.clone());
         let mut rng = ChaCha8Rng::from_seed(first.get_node().get_identity().secret_key.derive("tamper", &()));
         Self {

@@ -58,7 +58,8 @@ impl Replay {
             max_turn_length: if event % 10 > 0 { 8 } else { 1 },
         }));
         let party_hosts = Vec::from_iter((0..party_count).map(|party| party % host_count));
-        let shares = Vec::from_iter((0..host_count).map(|host| Steps::select(steps.iter().copied(), &party_hosts, host)));
+        let shares =
+            Vec::from_iter((0..host_count).map(|host| Steps::select(steps.iter().copied(), &party_hosts, host)));
         let mut hosts = Vec::from_iter(shares.iter().enumerate().map(|(host, share)| {
             Sequencer::new(share, &party_hosts, host, &vec![0; party_count], Peers::new(host, host_count, timeouts))
         }));
