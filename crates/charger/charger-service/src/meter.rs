@@ -20,10 +20,10 @@ impl SessionLedger for SharedCharger {
 
     fn list_open_sessions(&self) -> Vec<OpenSession> {
         let charger = self.lock();
-        let convert = |&Session { sequence, connector, paid_wh, start_time, .. }: &Session| OpenSession {
+        let convert = |session @ &Session { sequence, connector, start_time, .. }: &Session| OpenSession {
             sequence: sequence + charger.get_node().count_abandoned_entries(),
             connector,
-            paid_wh,
+            paid_wh: session.get_limit_wh(),
             start_time,
             is_stop_requested: charger.list_stop_requests().any(|session| session.sequence == sequence),
         };
@@ -78,15 +78,16 @@ pub(crate) fn close_sessions_in_full(
 /// Closes each session that is `session_duration_s` old, or whose payer asked for a stop. Nothing measures or cuts the
 /// power, so a session costs its whole payment from the start, and an early stop returns nothing.
 fn poll_unmetered_sessions(charger: &mut Charger, session_duration_s: u32, time: i64) -> Result<(), NodeError> {
-    for Session { sequence, paid_wh, start_time, .. } in charger.list_open_sessions().copied().collect::<Vec<_>>() {
+    for session in charger.list_open_sessions().copied().collect::<Vec<_>>() {
+        let (Session { sequence, start_time, .. }, limit_wh) = (session, session.get_limit_wh());
         charger.set_progress(
             sequence,
-            SessionProgress { phase: SessionPhase::Charging, delivered_wh: paid_wh, power_w: None },
+            SessionProgress { phase: SessionPhase::Charging, delivered_wh: limit_wh, power_w: None },
         );
         let is_stop_requested = charger.list_stop_requests().any(|session| session.sequence == sequence);
         // The absolute difference keeps a clock that was set back from holding a session open.
         if is_stop_requested || time.abs_diff(start_time) >= session_duration_s.into() {
-            close_session(charger, sequence, paid_wh, time)?;
+            close_session(charger, sequence, limit_wh, time)?;
         }
     }
     Ok(())

@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::Founders;
 use cowbridge_node::{Disks, Network, Node, NodeError, Unavailable, VoidRequests};
-use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{ChargerId, DriverId, RecordNumber};
+use cowbridge_protocol::codec::{Reader, append_encoding, encode};
+use cowbridge_protocol::{ChargerId, DecodeError, DriverId, Rate, RecordNumber};
 use cowbridge_sync::{Refusal, SessionProgress};
 use serde::{Deserialize, Serialize};
 
@@ -23,15 +23,43 @@ pub struct Session {
     pub sequence: u32,
     /// 0 if the driver named none.
     pub connector: u16,
+    /// Credit, which buys [`Self::get_limit_wh`] of energy.
     pub paid_wh: u32,
     pub start_time: i64,
-    /// Delivered energy and duration in minutes, once the meter has stopped. The close then waits in the guard for the
+    /// The debit and the duration in minutes, once the meter has stopped. The close then waits in the guard for the
     /// next entry: no phone could take it any earlier, and sharing an entry saves every charger its bytes.
     pub(crate) stop: Option<(u32, u32)>,
     #[serde(skip)]
     pub(crate) progress: SessionProgress,
     #[serde(skip)]
     pub(crate) is_stop_requested: bool,
+    #[serde(skip)]
+    pub(crate) rate: Rate,
+}
+
+impl Session {
+    /// Returns the energy at which the station must stop.
+    pub fn get_limit_wh(&self) -> u32 {
+        self.rate.compute_energy_wh(self.paid_wh)
+    }
+}
+
+/// The rates follow the sessions, unless all have the base price. Release 0.4.0 can then still read the guard.
+fn encode_sessions(sessions: &[Session]) -> Vec<u8> {
+    let mut bytes = encode(sessions);
+    if sessions.iter().any(|session| session.rate != Rate::default()) {
+        sessions.iter().for_each(|session| append_encoding(&mut bytes, &session.rate));
+    }
+    bytes
+}
+
+fn decode_sessions(bytes: &[u8]) -> Result<Vec<Session>, DecodeError> {
+    let mut reader = Reader::new(bytes);
+    let mut sessions: Vec<Session> = reader.read_value()?;
+    if !reader.is_empty() {
+        sessions.iter_mut().try_for_each(|session| reader.read_value().map(|rate| session.rate = rate))?;
+    }
+    reader.finish().map(|()| sessions)
 }
 
 pub struct Charger {
@@ -65,7 +93,7 @@ impl Charger {
         let id = node.get_replica().get_own_log().ok_or(Unavailable::NoLog)?;
         let mut sessions: Vec<Session> = match node.get_guarded_data() {
             [] => Vec::new(),
-            bytes => decode(bytes).map_err(NodeError::GuardedData)?,
+            bytes => decode_sessions(bytes).map_err(NodeError::GuardedData)?,
         };
         let stop_requests = node.load_stop_requests()?;
         sessions.iter_mut().for_each(|session| session.is_stop_requested = stop_requests.contains(&session.sequence));
@@ -115,12 +143,14 @@ impl Charger {
         self.sessions.iter().filter(|session| session.stop.is_none())
     }
 
-    /// Durably records that the meter has stopped. The first stop of a session stands; `delivered_wh` is clamped to the
-    /// payment, and the rest returns to the driver's escrow.
+    /// Durably records that the meter has stopped. The first stop of a session stands; the debit for `delivered_wh` is
+    /// clamped to the payment, and the rest returns to the driver's escrow.
     pub fn close_session(&mut self, sequence: u32, delivered_wh: u32, time: i64) -> Result<(), NodeError> {
         if let Some(session) = self.sessions.iter_mut().find(|session| session.sequence == sequence) {
             let duration_minutes = (time.saturating_sub(session.start_time) / 60).clamp(0, u32::MAX.into()) as u32;
-            session.stop.get_or_insert((delivered_wh.min(session.paid_wh), duration_minutes));
+            session
+                .stop
+                .get_or_insert((session.rate.compute_debit_wh(delivered_wh, session.paid_wh), duration_minutes));
         }
         self.guard_sessions();
         self.node.persist_own_log()
@@ -142,6 +172,6 @@ impl Charger {
             let open_sessions = state.list_open_sessions();
             self.sessions.retain(|session| open_sessions.iter().any(|open| open.sequence == session.sequence));
         }
-        self.node.set_guarded_data(encode(&self.sessions));
+        self.node.set_guarded_data(encode_sessions(&self.sessions));
     }
 }

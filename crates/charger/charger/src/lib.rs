@@ -13,6 +13,7 @@ mod draft;
 mod health;
 mod machine;
 mod outage;
+mod pricing;
 mod report;
 mod resources;
 mod sale;

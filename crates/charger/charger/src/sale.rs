@@ -6,6 +6,7 @@ use cowbridge_protocol::{CHANNEL_STEP_COUNT, DriverId, PublicKey, Receipt, Recei
 use cowbridge_sync::{ChannelOffer, Customer, Offer, Refusal};
 
 use crate::authorization::Authorization;
+use crate::pricing::QuotedPrice;
 use crate::write_limit::WriteKind;
 use crate::{Charger, Session};
 
@@ -70,7 +71,7 @@ impl Charger {
     pub(crate) fn take_payment(
         &mut self,
         (driver, connector): (DriverId, u16),
-        payment: Authorization,
+        (payment, price): (Authorization, &QuotedPrice),
         is_connector_available: &dyn Fn(u16) -> bool,
         time: i64,
     ) -> Result<Result<Receipt, Refusal>, NodeError> {
@@ -83,7 +84,9 @@ impl Charger {
         }
         let (amount_wh, escrow_wh) = (payment.get_amount_wh(), draft.account.escrow_wh);
         let advanced_wh = amount_wh.saturating_sub(escrow_wh);
-        let admission = if !payment.continues_channel(&draft.account.channel) {
+        let admission = if !payment.continues_channel(&draft.account.channel)
+            || !self.is_quote_valid(price, connector, time)
+        {
             Err(Refusal::InvalidPayment)
         } else if amount_wh > self.limit_sale_wh(&draft, amount_wh) {
             Err(Refusal::NoEscrow)
@@ -97,6 +100,7 @@ impl Charger {
         }
         let mut operations = Vec::from_iter(self.draft_allowance_citation(advanced_wh > 0));
         let authorizations = payment.append_operations(draft.account_index, advanced_wh, &mut operations);
+        operations.extend(self.draft_rate_selection(price));
         let claim = match self.append_draft(draft, operations, &authorizations, time) {
             Ok(claim) => claim,
             Err(NodeError::Rejected(rejection)) => return Ok(Err(explain_rejection(&rejection))),
@@ -111,6 +115,7 @@ impl Charger {
             stop: None,
             progress: Default::default(),
             is_stop_requested: false,
+            rate: price.rate,
         });
         self.guard_sessions();
         self.node.persist_own_log()?;

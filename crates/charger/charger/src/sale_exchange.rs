@@ -1,21 +1,25 @@
 //! The messages of the sale in one contact.
 
 use cowbridge_node::Outbox;
-use cowbridge_protocol::{DriverId, PublicKey};
+use cowbridge_protocol::{DriverId, PublicKey, Rate, RecordNumber};
 use cowbridge_sync::{
-    ContactError, Customer, LinkBinding, MAX_QUERIED_ENTRY_COUNT, Message, Offer, OrderResult, Peer, Refusal,
-    StopRequest,
+    ContactError, Customer, LinkBinding, MAX_QUERIED_ENTRY_COUNT, MAX_TARIFF_RECORD_COUNT, Message, Offer, OrderResult,
+    Peer, Quote, Refusal, StopRequest,
 };
 
 use crate::Charger;
 use crate::authorization::Authorization;
+use crate::pricing::QuotedPrice;
 
 const MAX_ORDER_COUNT: usize = 8;
+/// An earlier phone takes a kWh of credit for a kWh of energy, and shows no other price.
+const FIRST_QUOTE_WIRE_VERSION: u32 = 4;
 
 /// Each step of the sale happens at most once per contact, in this order.
 #[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
 enum Step {
     #[default]
+    Tariffs,
     Customer,
     Payment,
     Orders,
@@ -31,6 +35,9 @@ pub(crate) struct SaleExchange {
     customer: Option<(DriverId, Option<u16>)>,
     /// [`get_offer_version`] when the offer was made.
     offer_version: (u64, Option<u32>),
+    /// The tariff records that the phone has listed.
+    known_tariffs: Vec<RecordNumber>,
+    price: QuotedPrice,
 }
 
 /// Returns a value that changes when the open offers to `driver` become void: with a payment, and with a request for a
@@ -75,16 +82,28 @@ impl SaleExchange {
         time: i64,
     ) -> Result<(), ContactError> {
         let reply = match (message, self.customer) {
-            (Message::Customer(customer), _) => {
+            (Message::KnownTariffs(numbers), _) if numbers.len() <= MAX_TARIFF_RECORD_COUNT => {
+                self.known_tariffs = numbers;
+                return self.advance_step(Step::Tariffs, Step::Customer);
+            }
+            (Message::Customer(mut customer), _) => {
                 self.advance_step(Step::Customer, Step::Payment)?;
-                if let Some(purchase) = customer.purchase {
+                let reads_quotes = link.get_wire_version() >= Some(FIRST_QUOTE_WIRE_VERSION);
+                if let Some(purchase) = &mut customer.purchase {
+                    self.price = charger.quote_price(purchase.connector, time);
+                    if reads_quotes {
+                        purchase.requested_wh = self.price.rate.compute_authorization_wh(purchase.requested_wh);
+                    }
                     charger.free_cap(purchase.requested_wh, time);
                 }
                 let handshake_hash = *link.get_handshake_hash().expect("messages follow the handshake");
                 let binding = LinkBinding { handshake_hash, peer: Peer::Charger(charger.id) };
                 let directory = charger.node.get_replica().get_directory();
                 let is_signer = |key: PublicKey| directory.verify_value(&key, &binding, &customer.signature);
-                let offer = self.greet_customer(charger, &customer, is_signer, is_connector_available);
+                let offer = match !reads_quotes && self.price.rate.exceeds(Rate::default()) {
+                    true => Err(Refusal::OutOfService),
+                    false => self.greet_customer(charger, &customer, is_signer, is_connector_available),
+                };
                 let receipt = (offer.is_err() && customer.lacks_receipt)
                     .then(|| charger.reissue_refused_customers_receipt(&customer, is_signer))
                     .flatten();
@@ -92,6 +111,10 @@ impl SaleExchange {
                     *charger.receipt_request_counts.entry(customer.driver).or_default() += 1;
                 }
                 self.offer_version = get_offer_version(charger, customer.driver);
+                let quote = customer.purchase.filter(|_| offer.is_ok());
+                let quote = quote.map(|it| charger.build_quote(&self.price, it.connector, &self.known_tariffs));
+                let last_receipt = offer.iter().flat_map(|offer| &offer.last_receipt).map(|(receipt, _)| receipt);
+                charger.send_quote(link, quote.unwrap_or_default(), last_receipt.chain(&receipt))?;
                 if let Some(receipt) = receipt {
                     send_receipted_entries(charger, link, Message::ReissuedSegments);
                     link.send(&Message::Receipt(receipt))?;
@@ -105,7 +128,12 @@ impl SaleExchange {
                 self.advance_step(Step::Payment, Step::Orders)?;
                 let payment = Authorization::from_message(&message).expect("the guard has checked it");
                 let result = match self.offer_version == get_offer_version(charger, driver) {
-                    true => charger.take_payment((driver, connector), payment, is_connector_available, time)?,
+                    true => charger.take_payment(
+                        (driver, connector),
+                        (payment, &self.price),
+                        is_connector_available,
+                        time,
+                    )?,
                     false => Err(Refusal::InvalidPayment),
                 };
                 match result {
@@ -136,6 +164,11 @@ impl SaleExchange {
             {
                 self.advance_step(Step::Query, Step::Done)?;
                 let report = charger.build_report(driver, *query, time);
+                charger.send_quote(
+                    link,
+                    Quote::default(),
+                    report.reissued.receipts.iter().map(|(_, receipt)| receipt),
+                )?;
                 link.try_send(&Message::AccountReport(report.into()), link.count_remaining_bytes() / 2);
                 return Ok(());
             }

@@ -29,11 +29,12 @@ impl Charger {
             open.is_some_and(|open| state.get_driver(open.account) == Some(driver))
         };
         let control_session = |session: &mut Session| {
-            let Session { sequence, connector, paid_wh, .. } = *session;
+            let (Session { sequence, connector, rate, .. }, paid_wh) = (*session, session.get_limit_wh());
             session.is_stop_requested |=
                 [Some(StopRequest::All), Some(StopRequest::Session { sequence })].contains(&stop);
             let mut progress = session.progress;
-            if let Some((delivered_wh, _)) = session.stop {
+            if let Some((debit_wh, _)) = session.stop {
+                let delivered_wh = rate.compute_energy_wh(debit_wh);
                 progress = SessionProgress { phase: SessionPhase::Ended, delivered_wh, power_w: None };
             } else if session.is_stop_requested {
                 progress.phase = SessionPhase::Stopping;

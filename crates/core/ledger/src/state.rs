@@ -34,6 +34,11 @@ pub trait Citations {
         false
     }
 
+    /// Returns whether `record` is known, and defines a tariff.
+    fn is_tariff(&self, _record: RecordNumber) -> bool {
+        false
+    }
+
     fn has_ledger_key(&self, _id: KeyId) -> bool {
         false
     }

@@ -10,8 +10,8 @@ use cowbridge_fba::{PlanId, PlanSwitch};
 use cowbridge_protocol::codec::Reader;
 use cowbridge_protocol::{
     AllowanceTerms, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, ChargerReport, DriverId, Entry, Epoch,
-    KeyId, LinkRewind, OPENED_ACCOUNT, Operation, PrivateRecord, PublicKey, RecordNumber, Signable, Signature, Signed,
-    SingleUsePayment, TransferOrder, count_steps,
+    KeyId, LinkRewind, OPENED_ACCOUNT, Operation, PrivateRecord, PublicKey, RateSelection, RecordNumber, Signable,
+    Signature, Signed, SingleUsePayment, TransferOrder, count_steps,
 };
 
 use crate::{
@@ -32,6 +32,7 @@ const MAX_SESSION_EARNINGS: u32 = 320;
 const ALLOWANCE_CITATION_COST: u32 = 8;
 const ACCOUNT_COST: u32 = 8;
 const EPOCH_SELECTION_COST: u32 = 8;
+const RATE_SELECTION_COST: u32 = 4;
 const REPORT_COST: u32 = 16;
 const PAYMENT_COST: u32 = 32;
 const SIGNED_OPERATION_COST: u32 = 96;
@@ -172,6 +173,7 @@ impl<'a, C: Citations> Transition<'a, C> {
             }
             Operation::SelectKey(id) => return self.select_key(id),
             Operation::SwitchPlan { record } => return self.switch_plan(self.resolve_record(record)),
+            Operation::SelectRate(selection) => return self.select_rate(selection),
             Operation::EndLog => return Ok(self.end_log()?),
             Operation::ContinueLog(_) if self.state.length == 0 => return Ok(()),
             Operation::ContinueLog(_) => return Err(Violation::MisplacedContinuation.into()),
@@ -207,6 +209,7 @@ impl<'a, C: Citations> Transition<'a, C> {
             Operation::SelectEpoch(_)
             | Operation::SelectFormat
             | Operation::SelectKey(_)
+            | Operation::SelectRate(_)
             | Operation::EndLog
             | Operation::ContinueLog(_)
             | Operation::Report(_)
@@ -340,6 +343,18 @@ impl<'a, C: Citations> Transition<'a, C> {
         selections.push((id, self.state.length + 1));
         self.undo_log.push(Undo::SelectKey);
         Ok(())
+    }
+
+    /// No amount depends on the rate, so voters require only that its record exists: whoever books the final entry can
+    /// then read the price. The office checks that the rate applied to this charger.
+    fn select_rate(&mut self, selection: RateSelection) -> Result<(), Rejection> {
+        if let RateSelection::Cited(id) = selection
+            && !self.citations.is_tariff(id.record)
+            && self.state.unknown_escrows.is_none()
+        {
+            return Err(Dependency::Record(id.record).into());
+        }
+        Ok(self.spend_budget(RATE_SELECTION_COST)?)
     }
 
     fn resolve_record(&self, offset: RecordNumber) -> RecordNumber {

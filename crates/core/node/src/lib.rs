@@ -36,7 +36,8 @@ pub use identity::Identity;
 pub use monitor::{AbsentValidators, ChargerActivity, FinalityStatus, PendingEntry, Timeouts};
 pub use node::{
     Contact, DEFAULT_MAX_APPLIED_LOG_COUNT, Disks, Durable, Event, IncompleteLog, KeyAbsence, LogStatus, MemberStatus,
-    MissingEntryCause, Node, NodeStatus, Outbox, RequestCutoff, ValleyStatus, VoidRequests,
+    MissingEntryCause, Node, NodeStatus, Outbox, RateReader, RequestCutoff, UnreadableBlock, ValleyStatus,
+    VoidRequests,
 };
 pub use releases::InstalledBuild;
 pub use replica::{

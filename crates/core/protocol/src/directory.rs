@@ -45,6 +45,7 @@ pub struct Directory {
     /// Per charger, the highest record number that announces or cancels its retirement, and whether it is retiring.
     retirement_notices: BTreeMap<ChargerId, (RecordNumber, bool)>,
     outages: crate::Outages,
+    tariffs: crate::Tariffs,
     plans: ValidatorPlans,
     key_changes: KeyChanges,
     active_format: LedgerFormat,
@@ -74,6 +75,7 @@ impl Directory {
             predecessors: BTreeMap::new(),
             retirement_notices: BTreeMap::new(),
             outages: crate::Outages::default(),
+            tariffs: crate::Tariffs::default(),
             plans: ValidatorPlans::default(),
             key_changes: KeyChanges::default(),
             active_format: LedgerFormat::BASE,
@@ -170,6 +172,16 @@ impl Directory {
 
     pub fn get_outages(&self) -> &crate::Outages {
         &self.outages
+    }
+
+    pub fn get_tariffs(&self) -> &crate::Tariffs {
+        &self.tariffs
+    }
+
+    /// Lists `charger`, and then the chargers whose site it has taken over.
+    pub(crate) fn list_site_chargers(&self, charger: ChargerId) -> impl Iterator<Item = ChargerId> {
+        let chargers = std::iter::successors(Some(charger), |successor| self.predecessors.get(successor).copied());
+        chargers.take(self.predecessors.len() + 1)
     }
 
     pub fn list_replaced_chargers(&self) -> impl Iterator<Item = ChargerId> {
@@ -350,6 +362,9 @@ impl Directory {
                 self.retirement_notices.entry(*charger).and_modify(|held| *held = notice.max(*held)).or_insert(notice);
             }
             PublicRecord::AnnounceOutages(changes) => self.outages.insert_record(record.value.number, changes),
+            PublicRecord::DefineTariff(tariff) => self.tariffs.insert_definition(record.value.number, tariff),
+            PublicRecord::AssignTariff(assignment) => self.tariffs.insert_assignment(record.value.number, assignment),
+            PublicRecord::SetHostPayouts(payouts) => self.tariffs.insert_host_payouts(record.value.number, payouts),
             PublicRecord::ChangeLedgerKey(change) => self.key_changes.insert_change(change, record),
             PublicRecord::InstallLedgerKey(page) => self.key_changes.insert_installation(page),
             PublicRecord::ActivateFormat { format } => self.active_format = self.active_format.max(*format),

@@ -55,6 +55,7 @@ mod signature_memo;
 mod signing_key;
 mod statement;
 mod stream_item;
+mod tariff;
 mod top_up;
 mod transfer_list;
 mod validator_plan;
@@ -114,6 +115,11 @@ pub use statement::{
     Side, Single, Statement, StatementBatch, StatementDecoder, StatementDraft, StatementEncoder,
 };
 pub use stream_item::estimate_authorizations_item;
+pub use tariff::{
+    BlockRates, ChargerList, ChargerTariffs, HostEarnings, HostPayouts, MAX_TARIFF_DELAY_S, NamedTariff, Rate, RateId,
+    RateSelection, SaleTerms, TariffAssignment, TariffPrices, TariffVersion, Tariffs, TimeWindow, UtcOffsets,
+    compute_host_earnings,
+};
 pub use top_up::{
     AllowanceSlip, GrantSlip, MAX_GRANT_PART_COUNT, RecordSummary, TopUpRequest, UnavailableChargers, WalletUpdate,
     merge_parts,

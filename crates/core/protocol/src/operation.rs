@@ -136,6 +136,8 @@ pub enum Operation {
     EndLog,
     /// In the first entry of a successor log: the last head of the abandoned log. Only the office reads it.
     ContinueLog(Box<Claim>),
+    /// States the rate of this entry's payment, and of the later ones in its block. All amounts in a log are credit.
+    SelectRate(crate::RateSelection),
 }
 
 impl Operation {

@@ -188,6 +188,10 @@ pub enum PublicRecord {
     /// Replaces all outages of each charger that it names. The highest record number stands.
     AnnounceOutages(Vec<(ChargerId, Vec<crate::Outage>)>),
     AbandonLog(crate::Abandonment),
+    /// From format 4, like the next two.
+    DefineTariff(crate::NamedTariff),
+    AssignTariff(crate::TariffAssignment),
+    SetHostPayouts(crate::HostPayouts),
 }
 
 impl PublicRecord {
@@ -195,6 +199,7 @@ impl PublicRecord {
     pub fn is_needed_at_installation(&self, charger: Option<ChargerId>) -> bool {
         match *self {
             Self::PublishRelease(_) | Self::ReserveIndex(_) | Self::RetireCharger { .. } => false,
+            Self::SetHostPayouts(_) => false,
             Self::InstallLedgerKey(ref page) => page.list_recipients().any(|recipient| Some(recipient) == charger),
             Self::StartLog { log, .. } => Some(log) == charger,
             _ => true,

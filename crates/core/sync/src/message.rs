@@ -114,6 +114,9 @@ pub enum Message {
     SnapshotPiece(Arc<ReleasePiece>),
     /// Precedes the summary of a charger. See [`Summary::followed_logs`](crate::Summary::followed_logs).
     FollowedValleys(Vec<ChargerId>),
+    /// Precedes the `Customer` of a purchase: the records from which the phone has its price, unless there are none.
+    KnownTariffs(Vec<cowbridge_protocol::RecordNumber>),
+    Quote(crate::Quote),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -137,6 +140,7 @@ impl Message {
                 | Self::SignedPayment(_)
                 | Self::Orders(_)
                 | Self::Stops(_)
+                | Self::KnownTariffs(_)
                 | Self::AccountQuery(_)
         )
     }
@@ -154,6 +158,8 @@ impl Message {
             | Self::AccountQuery(_)
             | Self::Orders(_)
             | Self::Stops(_)
+            | Self::KnownTariffs(_)
+            | Self::Quote(_)
             | Self::OrderResults(_) => Item::Sale,
             Self::Receipts(_) | Self::Evidence(..) | Self::Branches(_) => Item::Evidence,
             Self::Begin { .. }

@@ -18,6 +18,7 @@ pub struct Customer {
 pub struct Purchase {
     /// The site-wide connector number; 0 at a charger that controls no station.
     pub connector: u16,
+    /// Energy. The amounts of an [`Offer`] and a [`Payment`] are credit.
     pub requested_wh: u32,
 }
 
@@ -83,6 +84,9 @@ pub enum Refusal {
     InvalidPayment,
     #[error("the driver's debts use up all their credit")]
     CreditExhausted,
+    /// The wallet concludes this from a quote; no charger sends it.
+    #[error("the charger's price is above the one that the driver has accepted")]
+    PriceExceeded,
 }
 
 /// What a charger did with a transfer order.

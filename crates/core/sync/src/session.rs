@@ -24,6 +24,7 @@ pub struct SessionStatus {
     /// The payment's entry.
     pub sequence: u32,
     pub connector: u16,
+    /// The energy that the payment buys.
     pub paid_wh: u32,
     pub progress: SessionProgress,
 }

@@ -46,6 +46,11 @@ impl Contact {
         self.state.lock().contact.request_stop(stop);
     }
 
+    /// Sets the rate that the driver has seen. By default it is that of `Wallet.find_rate`. Call it before `receive_bytes`.
+    pub fn limit_price(&self, rate: cowbridge_protocol::Rate) {
+        self.state.lock().contact.limit_price(cowbridge_phone::PriceLimit::Rate(rate));
+    }
+
     /// Removes and returns the bytes to send, which may be none.
     pub fn take_output(&self) -> Vec<u8> {
         std::mem::take(&mut self.state.lock().output)
@@ -90,6 +95,7 @@ impl Contact {
             charger: charger.map(|charger| phone.get_directory().format_charger(charger)),
             receipt: outcome.sale.as_ref().and_then(|sale| Some(Receipt::new(&phone, sale.as_ref().ok()?))),
             refusal: outcome.sale.as_ref().and_then(|sale| sale.as_ref().err().copied()),
+            rate: outcome.rate,
             nearest_credit: name_credits(&phone, &nearest_credit),
             has_report: outcome.has_report,
             sessions: outcome.sessions.clone(),

@@ -4,6 +4,7 @@
 use cowbridge_phone::Phone;
 pub use cowbridge_phone::{Delivery, PlanOutlook, PlugIn};
 pub use cowbridge_protocol::OutageCause;
+use cowbridge_protocol::Rate;
 use cowbridge_protocol::codec::encode;
 pub use cowbridge_sync::{ReceiptStatus, Refusal, SessionPhase, SessionProgress, SessionStatus, StopRequest};
 
@@ -32,6 +33,20 @@ pub enum Refusal {
     RateLimited,
     InvalidPayment,
     CreditExhausted,
+    PriceExceeded,
+}
+
+/// A kWh at a tariff's price takes `price_minor_per_kwh / base_minor_per_kwh` kWh of credit.
+#[uniffi::remote(Record)]
+pub struct Rate {
+    pub price_minor_per_kwh: u32,
+    pub base_minor_per_kwh: u32,
+}
+
+/// Returns the energy that `debit_wh` of credit buy.
+#[uniffi::export]
+pub fn compute_energy_wh(rate: Rate, debit_wh: u32) -> u32 {
+    rate.compute_energy_wh(debit_wh)
 }
 
 #[uniffi::export]
@@ -118,6 +133,8 @@ pub struct StoredReceipt {
     pub status: ReceiptStatus,
     /// Unset until a charger has reported the end of the session.
     pub delivery: Option<Delivery>,
+    /// Unset for the base price. The amounts of `receipt` and `delivery` are credit.
+    pub rate: Option<Rate>,
 }
 
 #[uniffi::remote(Record)]
@@ -232,6 +249,8 @@ pub struct Outcome {
     /// Verified, and on disk.
     pub receipt: Option<Receipt>,
     pub refusal: Option<Refusal>,
+    /// Of `receipt`, unless it has the base price. With `PriceExceeded`, the signed rate that the charger asks for.
+    pub rate: Option<Rate>,
     /// The other chargers that hold the driver's credit, nearest first.
     pub nearest_credit: Vec<Credit>,
     /// The charger has reported on the account: the balance and the receipts are up to date, and `sessions` is set.

@@ -226,6 +226,7 @@ impl Wallet {
             time: stored.time,
             status: stored.status,
             delivery: stored.delivery,
+            rate: stored.rate,
         };
         Ok(phone.list_receipts()?.into_iter().map(convert_receipt).collect())
     }
@@ -235,6 +236,18 @@ impl Wallet {
         let (phone, receipt) = (self.phone.lock(), decode::<cowbridge_protocol::Receipt>(&encoded)?);
         receipt.verify(phone.get_directory())?;
         Ok(Receipt::new(&phone, &receipt))
+    }
+
+    /// Returns the rate of a session that starts at `time`, unless the connector has the base price.
+    pub fn find_rate(
+        &self,
+        charger: String,
+        connector: u16,
+        time: i64,
+    ) -> Result<Option<cowbridge_protocol::Rate>, WalletError> {
+        let phone = self.phone.lock();
+        let id = phone.get_directory().find_charger(&charger);
+        Ok(phone.find_rate(id.ok_or(WalletError::UnusableCharger { charger })?, connector, time))
     }
 
     /// Starts a contact with a charger. Send `Contact.take_output()` first.

@@ -1,13 +1,13 @@
 //! The phone's end of one contact: the handshake, then the sale, then the gossip.
 
-use cowbridge_protocol::{Receipt, VerifyError};
+use cowbridge_protocol::{Rate, Receipt, VerifyError};
 use cowbridge_sync::{
     ContactError, Greeting, Hello, Link, LinkBinding, Message, Offer, Peer, Refusal, SessionStatus, StopRequest,
 };
 
 use crate::gossip::PhoneGossip;
 use crate::sale::{PhoneSale, Requests};
-use crate::{OrderedTransfer, Phone};
+use crate::{OrderedTransfer, Phone, PriceLimit};
 
 #[derive(Clone, Copy, Debug)]
 pub struct PlugIn {
@@ -26,6 +26,9 @@ pub struct Outcome {
     /// A receipt is on the phone's disk by the time it appears here. Show it, and then call
     /// [`Phone::mark_outcome_seen`].
     pub sale: Option<Result<Receipt, Refusal>>,
+    /// The rate of the receipt in `sale`, unless it has the base price. After [`Refusal::PriceExceeded`], the rate that
+    /// the charger asks for, if the office has signed it for this connector.
+    pub rate: Option<Rate>,
     /// The charger has reported on the account: the balance and the receipts are up to date, and `sessions` is set.
     pub has_report: bool,
     /// The driver's sessions at this charger that are running or have just ended.
@@ -74,6 +77,12 @@ impl PhoneContact {
     pub fn request_stop(&mut self, stop: StopRequest) {
         self.request_report();
         self.requests.stop = Some(stop);
+    }
+
+    /// Sets the price that the driver has seen. By default it is [`Phone::find_rate`] at the start of the contact. Call it
+    /// before [`Self::receive`].
+    pub fn limit_price(&mut self, limit: PriceLimit) {
+        self.requests.price_limit = Some(limit);
     }
 
     /// Sends no orders, so that the contact moves no credit and needs no write before it sends. Call it before [`Self::receive`].

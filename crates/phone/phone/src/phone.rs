@@ -68,10 +68,11 @@ impl Phone {
         if Self::is_installed(&*disk)? {
             return Err(PhoneError::WalletExists);
         }
-        let archive = self.export_receipts()?;
+        let (archive, rates) = (self.export_receipts()?, self.load_rates()?);
         let mut phone = Self { disk, ..self };
         phone.watch_stored_receipts()?;
         phone.save_wallet()?;
+        phone.store_rates(rates, true)?;
         phone.import_receipts(&archive).map(|()| phone)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use cowbridge_protocol::codec::{Reader, decode, encode};
-use cowbridge_protocol::{ChargerId, DecodeError, EntryId, Receipt};
+use cowbridge_protocol::{ChargerId, DecodeError, EntryId, Rate, Receipt};
 use cowbridge_storage::StorageError;
 use cowbridge_storage::frames::{encode_frame, salvage_frames};
 use cowbridge_sync::{MAX_QUERIED_ENTRY_COUNT, ReceiptStatus, ReportedClose};
@@ -19,6 +19,7 @@ const RECEIPTS_FILE: &str = "receipts";
 /// The closes that the wallet no longer asks for.
 const CLOSES_FILE: &str = "closes";
 
+/// In credit, which [`StoredReceipt::rate`] converts to energy.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize)]
 pub struct Delivery {
     pub delivered_wh: u32,
@@ -36,6 +37,8 @@ pub struct StoredReceipt {
     pub status: ReceiptStatus,
     /// `None` until a charger has reported the session's close.
     pub delivery: Option<Delivery>,
+    /// `None` for the base price.
+    pub rate: Option<Rate>,
 }
 
 /// A payment that has left the phone, and for which no receipt or refusal has come back.
@@ -90,7 +93,12 @@ fn decode_receipt(version: u16, bytes: &[u8]) -> Result<ReceiptFrame, DecodeErro
 }
 
 impl Phone {
-    fn append_frames<T: Serialize>(&mut self, file: &str, version: u16, values: &[T]) -> Result<(), StorageError> {
+    pub(crate) fn append_frames<T: Serialize>(
+        &mut self,
+        file: &str,
+        version: u16,
+        values: &[T],
+    ) -> Result<(), StorageError> {
         let frames = Vec::from_iter(values.iter().flat_map(|value| encode_frame(&encode(&(version, value)))));
         self.disk
             .append(file, &frames)
@@ -99,7 +107,7 @@ impl Phone {
     }
 
     /// Returns the value of every intact frame. A torn or damaged one hides no other.
-    fn read_frames<T>(
+    pub(crate) fn read_frames<T>(
         &self,
         file: &str,
         decode_version: fn(u16, &[u8]) -> Result<T, DecodeError>,
@@ -228,6 +236,7 @@ impl Phone {
         let awaited = self.wallet.awaited_closes.iter().filter_map(AwaitedClose::get_close);
         let closes = awaited.chain(self.read_frames(CLOSES_FILE, |_, bytes| decode(bytes))?);
         let returns_wh: HashMap<_, _> = closes.map(|close| (close.payment, close.returned_wh)).collect();
+        let rates = self.load_rates()?;
         let describe_receipt = |(time, receipt, connector): ReceiptFrame| {
             let status = match self.wallet.watched_receipts.iter().find(|watched| watched.receipt == receipt) {
                 Some(watched) if watched.is_disputed => ReceiptStatus::Disputed,
@@ -241,7 +250,8 @@ impl Phone {
                 Some(Delivery { delivered_wh: receipt.terms.paid_wh.checked_sub(returned_wh)?, returned_wh })
             });
             let connector = connector.or_else(|| self.wallet.sessions.find_connector(receipt.terms.get_entry_id()));
-            StoredReceipt { receipt, time, connector, status, delivery }
+            let rate = rates.get(&receipt.terms.get_entry_id()).copied();
+            StoredReceipt { receipt, time, connector, status, delivery, rate }
         };
         let mut receipts =
             Vec::from_iter(self.read_frames(RECEIPTS_FILE, decode_receipt)?.into_iter().map(describe_receipt));

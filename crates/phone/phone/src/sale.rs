@@ -5,9 +5,10 @@ use cowbridge_sync::{ContactError, Customer, Link, LinkBinding, Message, Offer, 
 
 use crate::account_view::Basis;
 use crate::orders::Stop;
+use crate::prices::PriceCheck;
 use crate::receipts::UnseenPayment;
 use crate::wallet::{OwnPayment, RECENT_GRANT_COUNT};
-use crate::{Outcome, Phone, PlugIn, UnansweredPayment};
+use crate::{Outcome, Phone, PlugIn, PriceLimit, UnansweredPayment};
 
 /// A purchase this long after an unanswered payment is no retry of it.
 const RETRY_WINDOW_S: i64 = 86_400;
@@ -29,6 +30,7 @@ pub(crate) struct Requests {
     pub needs_report: bool,
     pub omits_orders: bool,
     pub stop: Option<StopRequest>,
+    pub price_limit: Option<PriceLimit>,
 }
 
 pub(crate) struct PhoneSale {
@@ -37,6 +39,7 @@ pub(crate) struct PhoneSale {
     stop_request: Option<StopRequest>,
     omits_orders: bool,
     phase: Phase,
+    price_check: PriceCheck,
     /// The wallet has asked for the receipt of its last payment.
     lacks_receipt: bool,
     /// `Site::payment_count` after this contact's last message.
@@ -69,8 +72,10 @@ impl PhoneSale {
             return Ok(None);
         };
         let PlugIn { time, requested_wh, connector, .. } = plug_in;
+        let price_check = PriceCheck::new(phone, charger, plug_in, requests.price_limit);
         if requested_wh > 0 {
-            phone.wallet.forecast.record_visit(phone.convert_time(time), charger, requested_wh);
+            let debit_wh = price_check.expected_rate.compute_authorization_wh(requested_wh);
+            phone.wallet.forecast.record_visit(phone.convert_time(time), charger, debit_wh);
             phone.readmit_charger(charger, time);
             // A plan without a date is for the next visit.
             phone.wallet.plans.retain(|plan| plan.charger != charger || plan.stop_time.is_some());
@@ -114,6 +119,9 @@ impl PhoneSale {
         if !runs.is_empty() {
             link.send(&Message::Records(runs))?;
         }
+        if is_purchase {
+            price_check.send_records(phone, link)?;
+        }
         link.send(&Message::Customer(Customer {
             driver,
             signature: phone.region.directory.sign_value(&wallet.key, binding).signature,
@@ -126,6 +134,7 @@ impl PhoneSale {
             stop_request: requests.stop,
             omits_orders: requests.omits_orders,
             phase: Phase::Offer,
+            price_check,
             lacks_receipt,
             payment_count: site.payment_count,
             payment_end: None,
@@ -160,7 +169,7 @@ impl PhoneSale {
     /// Returns whether `message` belongs to the sale. A charger omits a report that does not fit into the window.
     pub fn expects_message(&self, message: &Message) -> bool {
         match self.phase {
-            Phase::Report => matches!(message, Message::AccountReport(_)),
+            Phase::Report => matches!(message, Message::Quote(_) | Message::AccountReport(_)),
             phase => phase != Phase::Done,
         }
     }
@@ -182,6 +191,7 @@ impl PhoneSale {
     ) -> Result<(), ContactError> {
         match (self.phase, message) {
             (Phase::Offer, Message::Offer(offer)) => self.handle_offer(phone, link, outcome, &offer)?,
+            (Phase::Offer | Phase::Report, Message::Quote(quote)) => self.price_check.receive_quote(phone, quote)?,
             // Precedes a refusal.
             (Phase::Offer, Message::Receipt(receipt)) => self.keep_lost_receipt(phone, &receipt)?,
             (Phase::Offer, Message::Refusal(refusal)) if refusal != Refusal::ConnectorUnavailable => {
@@ -204,6 +214,7 @@ impl PhoneSale {
                 self.payment_end = Some(receipt.terms.sequence.saturating_add(1));
                 phone.wallet.sessions.add_session(receipt.terms.get_entry_id(), self.plug_in.connector);
                 phone.store_own_receipt(self.stop.time, &receipt, is_repeated)?;
+                phone.store_rates(outcome.rate.map(|rate| (receipt.terms.get_entry_id(), rate)), is_repeated)?;
                 self.count_payment(phone, &receipt.terms, amount_wh);
                 let site = phone.wallet.sites.entry(self.stop.charger).or_default();
                 site.has_seen_grant = true;
@@ -225,6 +236,10 @@ impl PhoneSale {
                 outcome.sessions = std::mem::take(&mut report.sessions);
                 phone.wallet.sessions.apply_statuses(self.stop.charger, &outcome.sessions, self.stop.time);
                 phone.wallet.report_time = Some(self.stop.time);
+                let rates = Vec::from_iter(report.reissued.receipts.iter().filter_map(|(_, receipt)| {
+                    Some(receipt.terms.get_entry_id()).zip(self.price_check.find_receipt_rate(receipt))
+                }));
+                phone.store_rates(rates.into_iter().filter(|(payment, _)| payment.log == self.stop.charger), true)?;
                 phone.apply_report(self.get_parties(), *report, self.stop.time)?;
                 // Credit that the report leaves here is from a grant or a transfer that has not reached the charger.
                 if let Some(Err(refusal @ Refusal::NoEscrow)) = &mut outcome.sale
@@ -265,12 +280,22 @@ impl PhoneSale {
             });
             if is_retry && *is_running && requested_wh > 0 {
                 phone.wallet.sessions.add_session(receipt.terms.get_entry_id(), connector);
+                outcome.rate = self.price_check.find_receipt_rate(receipt);
                 return self.finish_purchase(phone, link, outcome, receipt.clone());
             }
         }
         self.take_unanswered_payment(phone);
+        match (requested_wh > 0).then(|| self.price_check.accept_quote(phone)).transpose() {
+            Ok(rate) => outcome.rate = rate.flatten(),
+            Err(excess) => {
+                outcome.rate = excess.signed_rate;
+                self.plug_in.refuse_sale(outcome, Refusal::PriceExceeded);
+                return self.send_last_requests(phone, link, outcome);
+            }
+        }
+        let debit_wh = outcome.rate.unwrap_or_default().compute_authorization_wh(requested_wh);
         let offered_wh =
-            requested_wh.min(offer.escrow_wh.saturating_sub(offer.withheld_wh).saturating_add(offer.advance_limit_wh));
+            debit_wh.min(offer.escrow_wh.saturating_sub(offer.withheld_wh).saturating_add(offer.advance_limit_wh));
         let amount_wh =
             if offered_wh > 0 { offered_wh.min(phone.compute_spendable_wh(charger, offer, time)) } else { 0 };
         let Some((amount_wh, payment)) = phone.wallet.authorize_payment(self.get_parties(), offer, amount_wh) else {
@@ -321,7 +346,10 @@ impl PhoneSale {
                 phone.wallet.sessions.add_session(receipt.terms.get_entry_id(), unanswered.connector);
             }
             phone.store_own_receipt(time, receipt, true)?;
-            self.count_payment(phone, &receipt.terms, unanswered.requested_wh);
+            let rate = self.price_check.find_receipt_rate(receipt);
+            phone.store_rates(rate.map(|rate| (receipt.terms.get_entry_id(), rate)), true)?;
+            let authorized_wh = rate.unwrap_or_default().compute_authorization_wh(unanswered.requested_wh);
+            self.count_payment(phone, &receipt.terms, authorized_wh);
         }
         self.take_unanswered_payment(phone);
         Ok(())

@@ -81,7 +81,7 @@ impl Machine {
     /// Stops the meter of every open session after it has delivered what was paid.
     pub fn close_sessions(&mut self, time: i64) {
         for session in Vec::from_iter(self.charger.list_open_sessions().copied()) {
-            self.charger.close_session(session.sequence, session.paid_wh, time).unwrap();
+            self.charger.close_session(session.sequence, session.get_limit_wh(), time).unwrap();
         }
     }
 }

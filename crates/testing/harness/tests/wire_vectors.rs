@@ -278,7 +278,57 @@ fn build_vectors() -> Vec<Value> {
     vectors.add_vector("message: record request", &request, encode(&Message::RecordRequest(request.clone())));
     add_checkpoint_vectors(&mut vectors, &directory, &charger_key, entry_hash);
     add_snapshot_vectors(&mut vectors);
+    add_tariff_vectors(&mut vectors);
     vectors.0
+}
+
+fn add_tariff_vectors(vectors: &mut Vectors) {
+    use cowbridge_protocol::{
+        ChargerList, HostPayouts, NamedTariff, Rate, RateId, RateSelection, TariffAssignment, TariffPrices,
+        TariffVersion, TimeWindow, UtcOffsets,
+    };
+    let [standard_prices, prices] = [(60, 45), (30, 22)]
+        .map(|(price_minor_per_kwh, payout_minor_per_kwh)| TariffPrices { price_minor_per_kwh, payout_minor_per_kwh });
+    let (name, start_time) = (String::from("fast"), 1_800_000_000);
+    let windows = vec![TimeWindow { start_minute: 1_320, end_minute: 360, prices }];
+    let tariff = NamedTariff {
+        name: name.clone(),
+        signing_time: start_time,
+        currency: "CHF".into(),
+        decimal_places: 2,
+        time_zone: "Europe/Zurich".into(),
+        utc_offsets: UtcOffsets { first_offset_minutes: 60, transitions: vec![(30_103_260, 120)] },
+        base_prices: vec![(0, 40)],
+        versions: vec![TariffVersion { start_time, standard_prices, windows }],
+    };
+    let [runs, bitmap] = [[300, 301, 302], [0, 2, 5]].map(|indexes| ChargerList::new(&indexes.map(ChargerId).into()));
+    let assignment =
+        TariffAssignment { name: Some(name), signing_time: start_time, start_time, chargers: Some(runs), connector: 2 };
+    for (name, record) in [
+        ("defines a tariff", PublicRecord::DefineTariff(tariff)),
+        ("assigns a tariff", PublicRecord::AssignTariff(assignment)),
+        (
+            "sets a host's rate",
+            PublicRecord::SetHostPayouts(HostPayouts { start_time, rates: vec![(Some(35), bitmap)] }),
+        ),
+    ] {
+        vectors.add_vector(&format!("body of a record that {name}"), &record, encode(&record));
+    }
+    let id = RateId { record: Epoch::new(5, 77).get_first_number() + 3, index: 1 };
+    for (name, selection) in [
+        ("the base price", RateSelection::Base),
+        ("a rate of the founding epoch", RateSelection::Cited(RateId { record: 9, index: 0 })),
+        ("a rate of a later epoch", RateSelection::Cited(id)),
+        ("a rate of a cited tariff", RateSelection::Repeated { citation_index: 0, index: 1 }),
+    ] {
+        let operations = vec![Operation::Payment { account: 3, amount_wh: 15_000 }, Operation::SelectRate(selection)];
+        let entry = Entry { elapsed_minutes: 7, operations };
+        vectors.add_vector(&format!("payment that selects {name}"), &entry, entry.encode(LedgerFormat::VERSION_3));
+    }
+    vectors.add_message("known tariffs", Message::KnownTariffs(vec![9, 10]));
+    let receipt_rates = vec![(17, Rate { price_minor_per_kwh: 60, base_minor_per_kwh: 40 })];
+    let quote = cowbridge_sync::Quote { rate: Some(id), records: Vec::new(), receipt_rates };
+    vectors.add_message("quote", Message::Quote(quote));
 }
 
 fn add_checkpoint_vectors(vectors: &mut Vectors, directory: &Directory, charger_key: &SecretKey, entry_hash: Hash) {

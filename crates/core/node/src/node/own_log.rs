@@ -3,7 +3,7 @@
 use cowbridge_ledger::LogState;
 use cowbridge_protocol::{ChargerId, Claim, DriverId, Entry, LedgerFormat, MAX_ENTRY_BYTES, Operation, Segment};
 
-use crate::{Node, NodeError, Unavailable};
+use crate::{Node, NodeError, RateReader, Unavailable};
 
 const MAX_FORMAT_SELECTION_BYTES: usize = 3;
 
@@ -67,7 +67,8 @@ impl Node {
         let minute = self.replica.get_directory().get_roster().count_minutes(self.correct_entry_time(time));
         let mut entry = Entry { elapsed_minutes: minute.wrapping_sub(state.get_minute()) as i32, operations };
         entry.abbreviate_accounts(state.count_accounts());
-        let cited_records = entry.abbreviate_records(state.get_selected_epoch());
+        let mut cited_records = entry.abbreviate_records(state.get_selected_epoch());
+        cited_records.extend(RateReader::new(&self.replica, id).abbreviate_selection(&mut entry, state.get_length()));
         let format = state.get_format(state.get_length());
         if format >= LedgerFormat::VERSION_3 {
             entry.abbreviate_deposits(state.get_deposit_base());

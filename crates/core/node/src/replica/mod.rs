@@ -628,6 +628,10 @@ impl Citations for Replica {
         }
     }
 
+    fn is_tariff(&self, record: RecordNumber) -> bool {
+        self.directory.get_tariffs().get_definition(record).is_some()
+    }
+
     fn has_ledger_key(&self, id: KeyId) -> bool {
         self.get_ledger_keys().has_key(id)
     }

@@ -27,16 +27,18 @@ pub(super) enum Kind {
     SelectKey,
     EndLog,
     ContinueLog,
+    SelectRate,
     /// An index beyond [`KINDS`], which is left to a later release.
     Unknown(u8),
 }
 
 #[rustfmt::skip]
-pub(super) const KINDS: [Kind; 23] = [
+pub(super) const KINDS: [Kind; 24] = [
     Kind::Close, Kind::Payment, Kind::OpenAccount, Kind::TransferOut, Kind::Deposit, Kind::TransferIn,
     Kind::OpenChannel, Kind::ExpiringRequest, Kind::TransferRequest, Kind::AdvancedPayment, Kind::BindKey,
     Kind::ExtendedPayment, Kind::SelectEpoch, Kind::Report, Kind::SwitchPlan, Kind::CiteAllowance, Kind::Recall,
     Kind::ExtendedReport, Kind::SelectFormat, Kind::RelativeDeposit, Kind::SelectKey, Kind::EndLog, Kind::ContinueLog,
+    Kind::SelectRate,
 ];
 
 impl Kind {
@@ -113,6 +115,8 @@ pub(super) enum Number {
     RecordDistance {
         is_negative: bool,
     },
+    /// An index among the rates of a tariff, or among the tariffs that a block cites.
+    RateIndex,
     Reported,
     ReturnedWh,
     Sequence,
@@ -126,6 +130,8 @@ pub(super) enum Flag {
     HasFreeDisk,
     HasOwnLimit,
     HasReturnedWh,
+    IsCitation,
+    IsFoundingEpoch,
     IsNegativeDistance,
     IsPartlyAdvanced,
     IsRepeatedAccount(Context, Kind),

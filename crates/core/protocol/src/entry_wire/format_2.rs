@@ -22,7 +22,7 @@ fn select_code(field: Number) -> NumberCode {
         Number::Reported => (2, 3),
         Number::ReturnedWh => (11, 1),
         Number::Sequence => (10, 3),
-        Number::SessionIndex(_) => (0, 1),
+        Number::RateIndex | Number::SessionIndex(_) => (0, 1),
         Number::UnitCount(index) => ([4, 7, 13][index], 1),
     };
     NumberCode { width, step }

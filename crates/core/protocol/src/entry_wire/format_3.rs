@@ -67,6 +67,7 @@ fn select_numbers(field: Number) -> &'static NumberDistribution {
         Number::RecordDistance { is_negative: true } => {
             &const { Numbers::new(7, &[24, 22, 36, 44, 38, 32, 24, 16, 9, 5, 3, 2, 1]) }
         }
+        Number::RateIndex => &const { Numbers::new(0, &[96, 96, 48, 12, 3, 1]) },
         Number::Reported => &const { Numbers::new(2, &[160, 24, 16, 56]) },
         Number::ReturnedWh => &const { Numbers::new(9, &[44, 38, 54, 56, 38, 16, 6, 3, 1]) },
         Number::SessionIndex(_) => &const { Numbers::new(0, &[152, 64, 32, 5, 1, 1, 1]) },
@@ -83,6 +84,7 @@ fn select_weight(field: Flag) -> u32 {
         Flag::HasFreeDisk => 128,
         Flag::HasOwnLimit => 32,
         Flag::HasReturnedWh => 64,
+        Flag::IsCitation | Flag::IsFoundingEpoch => 64,
         Flag::IsNegativeDistance => 176,
         Flag::IsPartlyAdvanced => 96,
         // A charger collects for several debtors in one entry.

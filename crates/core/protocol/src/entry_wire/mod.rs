@@ -11,7 +11,8 @@ use self::fields::{Context, ENERGY_UNITS_WH, Energy, FieldReader, FieldWriter, F
 use crate::codec::require_range;
 use crate::{
     ChargerId, ChargerReport, Claim, DecodeError, DriverId, Entry, Epoch, KeyId, LedgerFormat, MAX_AMOUNT_WH,
-    OPENED_ACCOUNT, Operation, RecordNumber, Resources, Signature, Signed, SoftwareVersion, TransferOrder,
+    OPENED_ACCOUNT, Operation, RateId, RateSelection, RecordNumber, Resources, Signature, Signed, SoftwareVersion,
+    TransferOrder,
 };
 
 struct EntryWriter<W> {
@@ -63,6 +64,34 @@ impl<W: FieldWriter> EntryWriter<W> {
     fn write_record(&mut self, offset: RecordNumber) {
         self.fields
             .write_number(Number::Record, offset.try_into().expect("abbreviate_records has left only an offset"));
+    }
+
+    fn write_epoch(&mut self, epoch: Epoch) {
+        let [generation_bits, random_bits] = Epoch::FIELD_BITS;
+        self.fields.write_bits(epoch.get_generation(), generation_bits);
+        self.fields.write_bits(epoch.get_random(), random_bits);
+    }
+
+    /// A citation names its own epoch: a tariff outlives the epoch of the grants that the log cites around it.
+    fn write_rate_selection(&mut self, selection: RateSelection) {
+        self.write_kind(Kind::SelectRate);
+        self.fields.write_flag(Flag::IsCitation, matches!(selection, RateSelection::Cited(_)));
+        match selection {
+            RateSelection::Base => self.fields.write_number(Number::RateIndex, 0),
+            RateSelection::Repeated { citation_index, index } => {
+                self.fields.write_number(Number::RateIndex, citation_index + 1);
+                self.fields.write_number(Number::RateIndex, index);
+            }
+            RateSelection::Cited(RateId { record, index }) => {
+                let epoch = Epoch::from_record(record);
+                self.fields.write_flag(Flag::IsFoundingEpoch, epoch == Epoch::FOUNDING);
+                if epoch != Epoch::FOUNDING {
+                    self.write_epoch(epoch);
+                }
+                self.write_record(record - epoch.get_first_number());
+                self.fields.write_number(Number::RateIndex, index);
+            }
+        }
     }
 
     fn write_report(&mut self, report: &ChargerReport) {
@@ -171,9 +200,7 @@ impl<W: FieldWriter> EntryWriter<W> {
             }
             Operation::SelectEpoch(epoch) => {
                 self.write_kind(Kind::SelectEpoch);
-                let [generation_bits, random_bits] = Epoch::FIELD_BITS;
-                self.fields.write_bits(epoch.get_generation(), generation_bits);
-                self.fields.write_bits(epoch.get_random(), random_bits);
+                self.write_epoch(epoch);
             }
             Operation::SwitchPlan { record } => {
                 self.write_kind(Kind::SwitchPlan);
@@ -184,6 +211,7 @@ impl<W: FieldWriter> EntryWriter<W> {
                 self.write_kind(Kind::SelectKey);
                 self.write_bytes(&id.0);
             }
+            Operation::SelectRate(selection) => self.write_rate_selection(selection),
             Operation::EndLog => self.write_kind(Kind::EndLog),
             Operation::ContinueLog(ref head) => {
                 self.write_kind(Kind::ContinueLog);
@@ -255,6 +283,27 @@ impl<'a, R: FieldReader<'a>> EntryReader<R> {
 
     fn read_record(&mut self) -> Result<RecordNumber, DecodeError> {
         self.fields.read_number(Number::Record).map(Into::into)
+    }
+
+    fn read_epoch(&mut self) -> Result<Epoch, DecodeError> {
+        let [generation_bits, random_bits] = Epoch::FIELD_BITS;
+        Ok(Epoch::new(self.fields.read_bits(generation_bits)?, self.fields.read_bits(random_bits)?))
+    }
+
+    fn read_rate_selection(&mut self) -> Result<RateSelection, DecodeError> {
+        if self.fields.read_flag(Flag::IsCitation)? {
+            let epoch =
+                if self.fields.read_flag(Flag::IsFoundingEpoch)? { Epoch::FOUNDING } else { self.read_epoch()? };
+            let record = epoch.get_first_number() + self.read_record()?;
+            require_range(Epoch::from_record(record) == epoch, "tariff_record", record)?;
+            return Ok(RateSelection::Cited(RateId { record, index: self.fields.read_number(Number::RateIndex)? }));
+        }
+        Ok(match self.fields.read_number(Number::RateIndex)?.checked_sub(1) {
+            None => RateSelection::Base,
+            Some(citation_index) => {
+                RateSelection::Repeated { citation_index, index: self.fields.read_number(Number::RateIndex)? }
+            }
+        })
     }
 
     fn read_report(&mut self, is_extended: bool) -> Result<ChargerReport, DecodeError> {
@@ -367,13 +416,8 @@ impl<'a, R: FieldReader<'a>> EntryReader<R> {
                 source: ChargerId(self.fields.read_number(Number::Charger)?),
                 sequence: self.fields.read_number(Number::Sequence)?,
             },
-            Kind::SelectEpoch => {
-                let [generation_bits, random_bits] = Epoch::FIELD_BITS;
-                Operation::SelectEpoch(Epoch::new(
-                    self.fields.read_bits(generation_bits)?,
-                    self.fields.read_bits(random_bits)?,
-                ))
-            }
+            Kind::SelectEpoch => Operation::SelectEpoch(self.read_epoch()?),
+            Kind::SelectRate => Operation::SelectRate(self.read_rate_selection()?),
             Kind::SwitchPlan => Operation::SwitchPlan { record: self.read_record()? },
             Kind::Report => Operation::Report(self.read_report(false)?),
             Kind::ExtendedReport => Operation::Report(self.read_report(true)?),

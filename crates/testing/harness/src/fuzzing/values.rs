@@ -2,7 +2,7 @@
 
 use arbitrary::{Result, Unstructured};
 use cowbridge_fba::QuorumSet;
-use cowbridge_protocol::{ChargerId, DriverId, MAX_AMOUNT_WH, Operation, TransferOrder};
+use cowbridge_protocol::{ChargerId, DriverId, MAX_AMOUNT_WH, Operation, RateId, RateSelection, TransferOrder};
 
 use crate::{Founding, OPENING_WH};
 
@@ -63,6 +63,11 @@ pub fn generate_operation(input: &mut Unstructured) -> Result<Operation> {
         9 if input.ratio(1, 4)? => {
             Operation::ContinueLog(cowbridge_protocol::Claim { length: number, hash: [0; 32] }.into())
         }
+        9 if input.ratio(1, 4)? => Operation::SelectRate(*input.choose(&[
+            RateSelection::Base,
+            RateSelection::Cited(RateId { record: account.into(), index: number }),
+            RateSelection::Repeated { citation_index: account / 2, index: number },
+        ])?),
         9 => Operation::SelectFormat,
         10 => Operation::RelativeDeposit { account, distance: number as i32 },
         _ if input.arbitrary()? => Operation::ExpiringRequest(generate_order(input)?),
