@@ -6,11 +6,13 @@
 //! | --- | --- |
 //! | `Records`, `Customer` | `Offer` or `Refusal` |
 //! | `Payment` | `Segments` and `Receipt`, or `Refusal` |
-//! | `Orders`, `AccountQuery`, `Begin` | `OrderResults`, `AccountReport`, `Evidence`, `ReceiptStatuses`, `Summary` |
+//! | `Orders`, `AccountQuery`, `Begin` | `OrderResults`, `AccountReport`, `Evidence`, `ReceiptStatuses`, `GroupDigests` |
+//! | `DigestReport` | `SummaryScope`, `Summary` |
 //! | `Evidence`, `Receipts`, `Records`, `Statement`, `Branches`, `Segments`, `Summary` | the same, then `End` or `ReleaseInventory` |
 //! | `ReleasePiece`, `ReleaseInventory` | `ReleasePiece`, `End` |
 //!
-//! A phone that has no business at the charger starts at `Begin`.
+//! A phone that has no business at the charger starts at `Begin`. Without a `DigestRequest` before that, the charger
+//! sends its whole `Summary` in place of `GroupDigests`.
 
 mod account;
 mod branch;
@@ -20,6 +22,7 @@ mod evidence;
 mod history;
 mod key_pages;
 mod link;
+mod log_set;
 mod message;
 mod piece;
 pub mod policy;
@@ -34,8 +37,10 @@ mod snapshot_exchange;
 mod statement_cache;
 mod statement_queue;
 mod summary;
+mod summary_scope;
 mod tolerance;
 mod traffic;
+mod valley_digests;
 mod wire_version;
 
 pub use account::{
@@ -56,6 +61,7 @@ pub use key_pages::{
     KeyDelivery, KeyPageCache, KeyPageOrder, KeyPosition, MAX_KEY_POSITION_COUNT, SignedKeyPage, measure_key_page,
 };
 pub use link::{ContactError, DEFAULT_WINDOW_BYTES, Link};
+pub use log_set::LogSet;
 pub use message::{Hello, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Peer, ReceiptStatus};
 pub use piece::{NO_AUTHORIZATIONS, Piece};
 pub use positions::LogPosition;
@@ -74,6 +80,11 @@ pub use summary::{
     BlockRun, MAX_OUT_OF_ORDER_BLOCK_COUNT, MAX_OUT_OF_ORDER_LEAD, MAX_PRIORITY_LOG_COUNT, Need, RecordSet, Salt,
     Summary, WireSummary, limit_record_runs,
 };
+pub use summary_scope::{Listing, SummaryScope};
 pub use tolerance::{check_invalid_signature_count, tolerate_unknown_charger, verify_statements};
 pub use traffic::{Item, Traffic};
+pub use valley_digests::{
+    DIGEST_WIRE_VERSION, DigestReport, GroupDigests, MAX_UNDIGESTED_LOG_COUNT, ValleyDifference, ValleyDigest,
+    ValleyDigests,
+};
 pub use wire_version::{Greeting, VersionMismatch, WireVersions};

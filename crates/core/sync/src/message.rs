@@ -117,6 +117,12 @@ pub enum Message {
     /// Precedes the `Customer` of a purchase: the records from which the phone has its price, unless there are none.
     KnownTariffs(Vec<cowbridge_protocol::RecordNumber>),
     Quote(crate::Quote),
+    /// Precedes `Begin`. The charger then answers that with `GroupDigests` instead of its summary.
+    DigestRequest,
+    GroupDigests(crate::GroupDigests),
+    DigestReport(Box<crate::DigestReport>),
+    /// Starts the charger's answer to a `DigestReport`, which ends with its summary.
+    SummaryScope(Box<crate::SummaryScope>),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -165,6 +171,10 @@ impl Message {
             Self::Begin { .. }
             | Self::ReceiptStatuses(_)
             | Self::Summary(_)
+            | Self::DigestRequest
+            | Self::GroupDigests(_)
+            | Self::DigestReport(_)
+            | Self::SummaryScope(_)
             | Self::KeyPositions(_)
             | Self::FollowedValleys(_)
             | Self::Shortfall(_)

@@ -1,10 +1,10 @@
 //! The two long lists of a summary: a position per log and one per signer.
 
 use cowbridge_protocol::codec::{Reader, Writer, require_range};
-use cowbridge_protocol::{ChargerId, DecodeError, MAX_CHARGER_COUNT};
+use cowbridge_protocol::{DecodeError, MAX_CHARGER_COUNT};
 
+use crate::StatementPosition;
 use crate::statement_cache::{pack_key, unpack_key};
-use crate::{StatementPosition, Summary};
 
 const IS_CLOSED: u32 = 1;
 const HAS_CLAIMED_LENGTH: u32 = 2;
@@ -22,6 +22,9 @@ pub struct LogPosition {
     /// A charger takes no more entries of this log: it is convicted, far ahead of its votes, or about to start from a
     /// snapshot. It still takes authorizations.
     pub is_closed: bool,
+    /// At a phone: the charger has not told its position, because the window has no room for the valley. The other fields
+    /// repeat the phone's tip, and `is_closed` is set.
+    pub is_skipped: bool,
     /// A charger votes on this log, or relays it to those that do.
     pub requests_authorizations: bool,
     /// From a charger: the entries below it need no more votes. It may be 0 if the charger holds them all and requests
@@ -33,10 +36,10 @@ pub struct LogPosition {
 }
 
 /// A phone's positions are coded against the `reference` that the charger has just sent; a charger's have none.
-pub(crate) fn encode_logs(positions: &[LogPosition], reference: Option<&Summary>) -> Vec<u8> {
+pub(crate) fn encode_logs(positions: &[LogPosition], reference: Option<&[LogPosition]>) -> Vec<u8> {
     let mut output = Vec::with_capacity(5 * positions.len());
-    for (log, position) in ChargerId::enumerate(positions) {
-        let charger = reference.map_or(*position, |reference| reference.get_log(log));
+    for (index, position) in positions.iter().enumerate() {
+        let charger = reference.map_or(*position, |reference| reference.get(index).copied().unwrap_or_default());
         if reference.is_some() {
             output.write_difference(position.end, charger.end);
             output.write_varint(position.end - position.start);
@@ -58,12 +61,12 @@ pub(crate) fn encode_logs(positions: &[LogPosition], reference: Option<&Summary>
     output
 }
 
-pub(crate) fn decode_logs(bytes: &[u8], reference: Option<&Summary>) -> Result<Vec<LogPosition>, DecodeError> {
+pub(crate) fn decode_logs(bytes: &[u8], reference: Option<&[LogPosition]>) -> Result<Vec<LogPosition>, DecodeError> {
     let (mut reader, mut positions) =
         (Reader::new(bytes), Vec::with_capacity((bytes.len() / 3).min(MAX_CHARGER_COUNT)));
     while !reader.is_empty() {
         require_range(positions.len() < MAX_CHARGER_COUNT, "log_count", positions.len())?;
-        let charger = reference.map(|reference| reference.get_log(ChargerId::from_index(positions.len())));
+        let charger = reference.map(|reference| reference.get(positions.len()).copied().unwrap_or_default());
         let mut position = LogPosition::default();
         if let Some(charger) = charger {
             position.end = reader.read_difference(charger.end)?;

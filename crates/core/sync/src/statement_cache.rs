@@ -151,6 +151,11 @@ impl StatementCache {
         self.slots.retain(|slot| time - slot.interest_time <= i64::from(MAX_INTEREST_AGE_HOURS) * HOUR_S);
         self.prefetch_statements();
         self.evict_relayed_statements(time);
+        self.list_positions(time, salt)
+    }
+
+    /// Like [`Self::summarize`], but forgets nothing.
+    pub fn list_positions(&self, time: i64, salt: &Salt) -> Vec<StatementPosition> {
         let summarize_slot = |slot: &Slot| StatementPosition {
             signer: unpack_key(slot.key).0,
             scope: unpack_key(slot.key).1,

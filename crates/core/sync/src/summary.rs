@@ -1,5 +1,6 @@
 //! What each end tells the other that it holds and lacks. Logs are gapless, so a length describes one.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use cowbridge_protocol::codec::require_range;
@@ -9,7 +10,7 @@ use cowbridge_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::positions::{LogPosition, decode_logs, decode_statements, encode_logs, encode_statements};
-use crate::{CheckpointPosition, KeyPosition, MAX_REQUESTED_HEAD_COUNT, RequestedHead, StatementPosition};
+use crate::{CheckpointPosition, KeyPosition, Listing, MAX_REQUESTED_HEAD_COUNT, RequestedHead, StatementPosition};
 
 pub type RecordSet = rangemap::RangeSet<RecordNumber>;
 
@@ -116,6 +117,8 @@ pub struct Summary {
     /// Likewise, from a charger: one log of each valley that it applies or follows, nearest first. Of the others it
     /// requests the certificates, and entries only with spare bytes. With `None` it follows all.
     pub followed_logs: Option<Vec<ChargerId>>,
+    /// Of a charger, after an exchange of digests: what the two summaries list on the wire. With `None` they list all.
+    pub listing: Option<Listing>,
     pub extensions: Extensions,
 }
 
@@ -207,6 +210,12 @@ impl Summary {
         self
     }
 
+    /// Returns the positions that cross the link.
+    fn select_logs(&self, listing: Option<&Listing>) -> Cow<'_, [LogPosition]> {
+        let select_listed = |listing: &Listing| listing.logs.list_logs().iter().map(|&log| self.get_log(log)).collect();
+        listing.map_or(Cow::Borrowed(&self.logs), select_listed)
+    }
+
     /// A phone's summary is coded against the `reference` that the charger has just sent; a charger's has none.
     pub fn encode(&self, reference: Option<&Summary>) -> Box<WireSummary> {
         let mut extensions = self.extensions.clone();
@@ -218,10 +227,15 @@ impl Summary {
         if let Some(digest) = &self.public_digest {
             extensions = extensions.with_field(PUBLIC_DIGEST_TAG, digest).expect("the own extensions are short");
         }
+        let listing = reference.unwrap_or(self).listing.as_ref();
+        let mut statements = Cow::Borrowed(&self.statements[..]);
+        if let Some(listing) = listing.filter(|_| reference.is_some()) {
+            statements = self.statements.iter().filter(|it| listing.signers.contains(it.signer)).copied().collect();
+        }
         Box::new(WireSummary {
-            logs: encode_logs(&self.logs, reference),
+            logs: encode_logs(&self.select_logs(listing), reference.map(|it| it.select_logs(listing)).as_deref()),
             records: encode_runs(&self.records),
-            statements: encode_statements(&self.statements),
+            statements: encode_statements(&statements),
             requested_heads: self.requested_heads.clone(),
             convicted: self.convicted.clone(),
             lag_entry_count: self.lag_entry_count,
@@ -245,8 +259,13 @@ impl Summary {
         ] {
             require_range(count <= maximum, field, count)?;
         }
+        let listing = reference.and_then(|reference| reference.listing.as_ref());
+        let mut logs = decode_logs(&wire.logs, reference.map(|it| it.select_logs(listing)).as_deref())?;
+        if let Some((listing, reference)) = listing.zip(reference) {
+            logs = listing.expand_phone_logs(logs, reference);
+        }
         Ok(Self {
-            logs: decode_logs(&wire.logs, reference)?,
+            logs,
             records: decode_runs(&wire.records)?,
             statements: decode_statements(&wire.statements)?,
             requested_heads: wire.requested_heads,
@@ -266,6 +285,7 @@ impl Summary {
             checkpoints: None,
             snapshot_requests: Vec::new(),
             followed_logs: None,
+            listing: None,
         })
     }
 }

@@ -2,13 +2,15 @@
 
 use cowbridge_protocol::{ChargerId, Receipt, ReceiptTerms, StatementBatch};
 use cowbridge_sync::{
-    CheckpointPosition, ContactError, KeyPosition, Link, MAX_RECEIPT_QUERY_COUNT, Message, Peer, ReceiptStatus, Salt,
-    Shortfall, SnapshotRequest, Summary, check_invalid_signature_count, tolerate_unknown_charger,
+    CheckpointPosition, ContactError, DIGEST_WIRE_VERSION, KeyPosition, Link, MAX_RECEIPT_QUERY_COUNT,
+    MAX_UNDIGESTED_LOG_COUNT, Message, Peer, ReceiptStatus, Salt, Shortfall, SnapshotRequest, Summary,
+    check_invalid_signature_count, tolerate_unknown_charger,
 };
 
 use serde_bytes::ByteBuf;
 
 use crate::Phone;
+use crate::scope::DigestExchange;
 use crate::upload_plan::Recipient;
 
 /// Per contact. These receipts go ahead of the entries, and most are merely waiting for a lagging charger.
@@ -37,6 +39,7 @@ pub(crate) struct PhoneGossip {
     peer_keys: Vec<KeyPosition>,
     peer_checkpoints: Option<Vec<CheckpointPosition>>,
     peer_followed_logs: Option<Vec<ChargerId>>,
+    digest_exchange: Option<DigestExchange>,
     peer_shortfall: Shortfall,
     peer_snapshots: Vec<SnapshotRequest>,
     /// The lists of segments that have come ahead of a receipt.
@@ -60,6 +63,7 @@ impl PhoneGossip {
             peer_keys: Vec::new(),
             peer_checkpoints: None,
             peer_followed_logs: None,
+            digest_exchange: None,
             peer_shortfall: Shortfall::default(),
             peer_snapshots: Vec::new(),
             receipted_lists: Vec::new(),
@@ -88,6 +92,11 @@ impl PhoneGossip {
             older.rotate_left(self.salt.select_index(older.len()));
         }
         self.queries = receipts.into_iter().take(MAX_RECEIPT_QUERY_COUNT).cloned().collect();
+        if link.get_wire_version() >= Some(DIGEST_WIRE_VERSION)
+            && phone.get_directory().count_logs() > MAX_UNDIGESTED_LOG_COUNT
+        {
+            link.send(&Message::DigestRequest)?;
+        }
         link.send(&Message::Begin {
             accused: phone.relay.evidence.summarize(&self.salt),
             receipts: self.queries.clone(),
@@ -133,17 +142,29 @@ impl PhoneGossip {
             (Phase::Summary, Message::SnapshotRequests(requests)) => {
                 self.peer_snapshots = SnapshotRequest::check_limits(requests)?
             }
+            (Phase::Summary, Message::GroupDigests(digests)) if self.digest_exchange.is_none() => {
+                phone.finish_loading_relay()?;
+                let (report, exchange) = phone.compare_digests(&digests, &self.salt, time)?;
+                self.digest_exchange = Some(exchange);
+                link.send(&Message::DigestReport(report.into()))?;
+            }
+            (Phase::Summary, Message::SummaryScope(scope)) if let Some(exchange) = &mut self.digest_exchange => {
+                exchange.scope = Some(*scope)
+            }
             (Phase::Summary, Message::Summary(wire)) => {
                 phone.finish_loading_relay()?;
                 phone.apply_finality_claims(self.charger, &mut self.claimed_receipts)?;
                 let summary = Summary::decode(*wire, None)?.retain_known_signers(&phone.region.directory);
-                let summary = Summary {
+                let mut summary = Summary {
                     keys: std::mem::take(&mut self.peer_keys),
                     checkpoints: self.peer_checkpoints.take(),
                     snapshot_requests: std::mem::take(&mut self.peer_snapshots),
                     followed_logs: self.peer_followed_logs.take(),
                     ..summary
                 };
+                if let Some(exchange) = self.digest_exchange.take() {
+                    summary = exchange.expand_summary(summary, phone, &self.salt)?;
+                }
                 phone.record_installations(|charger| summary.get_log(charger).end > 0)?;
                 phone.restore_receipted_entries(&summary, time)?;
                 let mut receipts = std::mem::take(&mut self.disputed_receipts);

@@ -38,6 +38,7 @@ mod report;
 mod reserve;
 mod sale;
 mod schedule;
+mod scope;
 mod sessions;
 mod snapshot_cache;
 mod upload;

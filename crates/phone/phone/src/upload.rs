@@ -11,7 +11,7 @@ use crate::history::request_public_records;
 use crate::relay::Relay;
 use crate::upload_plan::{Recipient, UploadPlan, plan_out_of_order_blocks, plan_upload};
 use crate::valley_upload::ValleyUpload;
-use crate::visits::Visit;
+use crate::visits::{KnownLengths, Visit};
 
 /// The fewest bytes that an entry takes, for bounding a list of needs by what could arrive.
 const MIN_ENTRY_BYTES: usize = 6;
@@ -186,7 +186,13 @@ impl Relay {
             // The charger refuses these entries or has no room for them, so nobody should fetch them for it.
             lengths[log] = lengths[log].max(self.get_chain(log).get_end());
         }
-        self.visits.record(charger, &lengths, records, lag_entry_count, summary.is_busy);
+        self.visits.record(
+            charger,
+            KnownLengths::new(&lengths, &summary.logs),
+            records,
+            lag_entry_count,
+            summary.is_busy,
+        );
         link.send(&own_summary)
     }
 

@@ -1,11 +1,15 @@
 //! What the phone's usual chargers lacked when it last left them. This is all that it knows about its next stop.
 
+mod known_lengths;
+
 use std::ops::Range;
 
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{ChargerId, CompactLengths, RecordNumber};
+use cowbridge_protocol::{ChargerId, RecordNumber};
 use cowbridge_sync::{RecordSet, Salt};
 use serde::{Deserialize, Serialize};
+
+pub(crate) use self::known_lengths::KnownLengths;
 
 const MAX_VISIT_COUNT: usize = 8;
 const VISIT_WEIGHT: u32 = 256;
@@ -40,7 +44,7 @@ pub(crate) struct Visit {
     /// `None` for the office.
     pub charger: Option<ChargerId>,
     /// The length of each log there, after the upload.
-    pub lengths: CompactLengths,
+    pub lengths: KnownLengths,
     pub records: EncodedRecordSet,
     /// Entries that it lacked although its quorum had accepted them.
     pub lag_entry_count: u32,
@@ -54,8 +58,9 @@ pub(crate) struct Visit {
 pub(crate) struct Visits(pub Vec<Visit>);
 
 impl Visit {
+    /// Returns `u32::MAX` for a log whose length the charger has not told, so that the phone fetches nothing of it for that.
     pub fn get_length(&self, log: ChargerId) -> u32 {
-        self.lengths.get_length(log.to_index())
+        self.lengths.find_length(log).unwrap_or(u32::MAX)
     }
 
     /// Returns whether the visit is about ten contacts old at most, or the charger is a usual one.
@@ -82,7 +87,7 @@ impl Visits {
     pub fn record(
         &mut self,
         charger: Option<ChargerId>,
-        lengths: &[u32],
+        lengths: KnownLengths,
         records: RecordSet,
         lag_entry_count: u32,
         is_busy: bool,
@@ -93,7 +98,7 @@ impl Visits {
         let old_weight = self.0.extract_if(.., |visit| visit.charger == charger).next().map_or(0, |visit| visit.weight);
         self.0.sort_by_key(|visit| std::cmp::Reverse(visit.weight));
         self.0.truncate(MAX_VISIT_COUNT - 1);
-        let (lengths, records) = (CompactLengths::from(lengths), records.into());
+        let records = records.into();
         self.0.push(Visit { charger, lengths, records, lag_entry_count, weight: old_weight + VISIT_WEIGHT, is_busy });
     }
 
@@ -132,8 +137,8 @@ mod tests {
     fn only_a_busy_chargers_visit_becomes_obsolete() {
         for (is_busy, later_count, expected_count) in [(true, 5, 1), (true, 15, 0), (false, 15, 1)] {
             let mut visits = Visits::default();
-            visits.record(Some(ChargerId(0)), &[], RecordSet::new(), 0, is_busy);
-            (0..later_count).for_each(|_| visits.record(None, &[], RecordSet::new(), 0, true));
+            visits.record(Some(ChargerId(0)), KnownLengths::default(), RecordSet::new(), 0, is_busy);
+            (0..later_count).for_each(|_| visits.record(None, KnownLengths::default(), RecordSet::new(), 0, true));
             assert_eq!(
                 visits.list_current(None).count(),
                 expected_count,
@@ -146,7 +151,7 @@ mod tests {
     fn visit_keeps_the_encoding_and_the_gaps_of_its_record_set() {
         for runs in [vec![], vec![0..5, 9..300], vec![3..4, 1 << 40..RecordNumber::MAX]] {
             let (records, mut visits) = (RecordSet::from_iter(runs), Visits::default());
-            visits.record(None, &[], records.clone(), 0, false);
+            visits.record(None, KnownLengths::default(), records.clone(), 0, false);
             let visit: Visit = decode(&encode(&visits.0[0])).unwrap();
             assert_eq!(encode(&visit.records), encode(&records));
             assert!(visit.list_missing_records().eq(records.gaps(&(0..RecordNumber::MAX))), "records={records:?}");

@@ -279,6 +279,7 @@ fn build_vectors() -> Vec<Value> {
     add_checkpoint_vectors(&mut vectors, &directory, &charger_key, entry_hash);
     add_snapshot_vectors(&mut vectors);
     add_tariff_vectors(&mut vectors);
+    add_digest_vectors(&mut vectors, &directory);
     vectors.0
 }
 
@@ -329,6 +330,24 @@ fn add_tariff_vectors(vectors: &mut Vectors) {
     let receipt_rates = vec![(17, Rate { price_minor_per_kwh: 60, base_minor_per_kwh: 40 })];
     let quote = cowbridge_sync::Quote { rate: Some(id), records: Vec::new(), receipt_rates };
     vectors.add_message("quote", Message::Quote(quote));
+}
+
+/// For a salt of 16 times the byte 5. The phone holds 300 entries of log 0, and the charger nothing.
+fn add_digest_vectors(vectors: &mut Vectors, directory: &Directory) {
+    use cowbridge_sync::{SummaryScope, ValleyDigests};
+
+    let (valleys, salt) = (directory.get_valleys(), Salt([5; 16]));
+    let [charger, phone] = [0, 300].map(|end| {
+        let get_log = |log| LogPosition { end: if log == ChargerId(0) { end } else { 0 }, ..LogPosition::default() };
+        ValleyDigests::new(valleys, &salt, get_log, &[], &[])
+    });
+    let (report, _) = phone.compare_groups(&charger.digest_groups(true), valleys).unwrap();
+    let logs = [0, 1, 2, 70].map(ChargerId).into_iter().collect();
+    vectors.add_message("digest request", Message::DigestRequest);
+    vectors.add_message("group digests of 300 entries of log 0", Message::GroupDigests(phone.digest_groups(true)));
+    vectors.add_message("digest report of the same, to an empty charger", Message::DigestReport(report.into()));
+    let scope = SummaryScope { log_count: 71, logs, ..SummaryScope::default() };
+    vectors.add_message("summary scope", Message::SummaryScope(scope.into()));
 }
 
 fn add_checkpoint_vectors(vectors: &mut Vectors, directory: &Directory, charger_key: &SecretKey, entry_hash: Hash) {

@@ -67,6 +67,7 @@ impl Offer<'_> {
             end: log.get_held(),
             fingerprint: log.get_entries().find_tip_hash().map_or(0, |hash| salt.compute_fingerprint(&hash)),
             is_closed: self.consensus.is_log_closed(id, self.replica, self.evidence) || waiting_logs.contains(&id),
+            is_skipped: false,
             requests_authorizations: floor.is_some(),
             claimed_length: floor.unwrap_or(log.get_claimed_accepted()),
             authorized_end: floor

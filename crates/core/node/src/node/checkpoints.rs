@@ -4,7 +4,7 @@ use cowbridge_protocol::{
     Checkpoint, CheckpointRank, DecodeError, LedgerFormat, ValleyIndex, VerifyError, WireCertificate,
 };
 use cowbridge_sync::policy::LIMITS;
-use cowbridge_sync::{CheckpointCache, CheckpointUpdate, Link, Message, Salt, TransferUpdate};
+use cowbridge_sync::{CheckpointCache, CheckpointPosition, CheckpointUpdate, Link, Salt, TransferUpdate};
 
 use crate::checkpoints::{Certifier, check_checkpoint, draft_checkpoint};
 use crate::{Node, Verdict};
@@ -78,18 +78,19 @@ impl Node {
         wire.map_or(Ok(()), |wire| self.receive_certificate(wire, time))
     }
 
-    /// Without this message, neither end sends checkpoints.
-    pub(super) fn send_checkpoint_positions(&mut self, link: &mut Link, salt: &Salt, time: i64) {
+    /// With `None`, neither end sends checkpoints.
+    pub(super) fn list_checkpoint_positions(
+        &mut self,
+        link: &Link,
+        salt: &Salt,
+        time: i64,
+    ) -> Option<Vec<CheckpointPosition>> {
         let format = LedgerFormat::VERSION_4;
-        if self.replica.get_directory().can_write_format(format)
+        let is_exchanged = self.replica.get_directory().can_write_format(format)
             && link.get_wire_version() >= Some(format.0)
-            && self.gossip.exchanges_checkpoints(link.get_window_bytes(), &self.replica, salt)
-        {
-            let budget_bytes = LIMITS.checkpoints.scale_bytes(link.get_window_bytes());
-            let is_low_traffic = self.gossip.is_low_traffic();
-            let positions = self.begin_certification(time).summarize_checkpoints(salt, is_low_traffic, budget_bytes);
-            // It must not take the bytes of a very short window.
-            link.try_send(&Message::CheckpointPositions(positions), link.count_remaining_bytes() / 8 * 7);
-        }
+            && self.gossip.exchanges_checkpoints(link.get_window_bytes(), &self.replica, salt);
+        let budget_bytes = LIMITS.checkpoints.scale_bytes(link.get_window_bytes());
+        let is_low_traffic = self.gossip.is_low_traffic();
+        is_exchanged.then(|| self.begin_certification(time).summarize_checkpoints(salt, is_low_traffic, budget_bytes))
     }
 }

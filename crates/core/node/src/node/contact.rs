@@ -5,13 +5,14 @@ use std::sync::Arc;
 use cowbridge_protocol::{Accusation, ChargerId, Evidence, StatementBatch};
 use cowbridge_sync::policy::LIMITS;
 use cowbridge_sync::{
-    CheckpointPosition, ContactError, Greeting, Hello, KeyPosition, Link, LinkBinding, MAX_RECEIPT_QUERY_COUNT,
-    Message, Salt, Sender, SnapshotRequest, Summary, check_invalid_signature_count, tolerate_unknown_charger,
+    CheckpointPosition, ContactError, DigestReport, Greeting, Hello, KeyPosition, Link, LinkBinding,
+    MAX_RECEIPT_QUERY_COUNT, Message, Salt, Sender, SnapshotRequest, Summary, ValleyDigests,
+    check_invalid_signature_count, tolerate_unknown_charger,
 };
 
 use super::{Durable, Node, Outbox};
 use crate::evidence::EvidenceChecker;
-use crate::gossip::RequestedRecords;
+use crate::gossip::{RequestedRecords, ScopeSelector};
 
 const MAX_ACCUSATION_COUNT: usize = 64;
 
@@ -28,6 +29,8 @@ pub enum Event {
 enum Phase {
     Handshake,
     Sale,
+    /// The phone compares the digests of this summary with its own.
+    Digests(Box<Summary>, ValleyDigests),
     Upload(Box<Summary>),
     Commit(Box<Summary>),
     Download(Box<Summary>),
@@ -49,6 +52,9 @@ pub struct Contact {
     /// See [`Summary::keys`].
     phone_keys: Vec<KeyPosition>,
     phone_checkpoints: Option<Vec<CheckpointPosition>>,
+    /// What the digests have shown the phone's positions to be, in valleys of which it may send none.
+    assumed_checkpoints: Vec<CheckpointPosition>,
+    has_digest_request: bool,
     phone_snapshots: Vec<SnapshotRequest>,
     requested_records: RequestedRecords,
     has_shortfall_report: bool,
@@ -75,6 +81,8 @@ impl Contact {
             accusations: Vec::new(),
             phone_keys: Vec::new(),
             phone_checkpoints: None,
+            assumed_checkpoints: Vec::new(),
+            has_digest_request: false,
             phone_snapshots: Vec::new(),
             requested_records: RequestedRecords::default(),
             has_shortfall_report: false,
@@ -180,6 +188,42 @@ impl Contact {
         self.link.send(&Message::End).map(|()| self.phase = Phase::Done)
     }
 
+    fn send_digests(&mut self, node: &Node, summary: Box<Summary>) -> Result<(), ContactError> {
+        let (valleys, checkpoints) = (node.replica.get_directory().get_valleys(), summary.checkpoints.as_deref());
+        let get_log = |log| summary.get_log(log);
+        let digests =
+            ValleyDigests::new(valleys, &self.salt, get_log, &summary.statements, checkpoints.unwrap_or_default());
+        self.link.send(&Message::GroupDigests(digests.digest_groups(checkpoints.is_some())))?;
+        self.phase = Phase::Digests(summary, digests);
+        Ok(())
+    }
+
+    fn answer_report(&mut self, node: &Node, report: &DigestReport, time: i64) -> Result<(), ContactError> {
+        let Phase::Digests(summary, digests) = &mut self.phase else {
+            unreachable!("the caller has matched the phase")
+        };
+        let (mut summary, window_bytes) = (std::mem::take(summary), self.link.get_window_bytes());
+        let selector = ScopeSelector::new(node.get_offer(), digests, report, &self.salt);
+        let (scope, assumed_checkpoints) =
+            selector.narrow_summary(&mut summary, node.list_valleys_by_distance(), window_bytes, time);
+        self.assumed_checkpoints = assumed_checkpoints;
+        self.link.send(&Message::SummaryScope(scope.into()))?;
+        self.send_summary(summary)
+    }
+
+    /// Sends `summary`, after the parts that travel in messages of their own. Those must not take the bytes of a very short
+    /// window.
+    fn send_summary(&mut self, mut summary: Box<Summary>) -> Result<(), ContactError> {
+        let mut try_send = |message| self.link.try_send(&message, self.link.count_remaining_bytes() / 8 * 7);
+        if !summary.checkpoints.take().map(Message::CheckpointPositions).is_some_and(&mut try_send) {
+            self.assumed_checkpoints.clear();
+        }
+        summary.followed_logs.take().into_iter().for_each(|logs| _ = try_send(Message::FollowedValleys(logs)));
+        self.link.send(&Message::Summary(summary.encode(None)))?;
+        self.phase = Phase::Upload(summary);
+        Ok(())
+    }
+
     /// Returns the next message that is no statement of the upload. The node takes those before it in batches.
     fn receive_after_statements(&mut self, node: &mut Node, time: i64) -> Result<Option<Message>, ContactError> {
         let (batch, is_uploading) = (&mut self.unverified_statements, matches!(self.phase, Phase::Upload(_)));
@@ -210,6 +254,7 @@ impl Contact {
                 self.invalid_signature_count += node.receive_records(records, time)?;
             }
             (Phase::Sale, message) if message.is_sale_request() => return Ok(Some(Event::Sale(message))),
+            (Phase::Sale, Message::DigestRequest) if !self.has_digest_request => self.has_digest_request = true,
             (Phase::Sale, Message::Begin { mut accused, receipts }) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {
                 accused.sort_unstable();
                 self.unsent_evidence = node.get_offer().list_missing_evidence(&accused, &self.salt, time);
@@ -226,16 +271,16 @@ impl Contact {
                     let reserved_bytes = self.link.count_remaining_bytes() / 16 * 15;
                     self.link.try_send(&Message::Shortfall(shortfall), reserved_bytes);
                 }
-                node.send_checkpoint_positions(&mut self.link, &self.salt, time);
+                let checkpoints = node.list_checkpoint_positions(&self.link, &self.salt, time);
                 node.send_snapshot_requests(&mut self.link, time);
                 node.gossip.record_window(self.link.get_window_bytes(), &node.replica);
-                node.send_followed_valleys(&mut self.link);
-                let summary = node.summarize(&self.salt, time);
+                let followed_logs = node.list_followed_logs(&self.link);
+                let summary = Box::new(Summary { checkpoints, followed_logs, ..node.summarize(&self.salt, time) });
                 self.known_convictions =
                     summary.convicted.iter().copied().chain(accused.iter().map(|position| position.accused)).collect();
-                self.link.send(&Message::Summary(summary.encode(None)))?;
-                self.phase = Phase::Upload(summary.into());
+                if self.has_digest_request { self.send_digests(node, summary)? } else { self.send_summary(summary)? }
             }
+            (Phase::Digests(..), Message::DigestReport(report)) => self.answer_report(node, &report, time)?,
             (Phase::Upload(_), Message::Evidence(accused, evidence)) => match &*evidence {
                 Evidence::Proof(proof) => tolerate_unknown_charger(node.receive_proof(accused, proof))?,
                 Evidence::Accusation(accusation) if self.accusations.len() < MAX_ACCUSATION_COUNT => {
@@ -282,7 +327,11 @@ impl Contact {
                     Summary::decode(*wire, Some(own_summary))?.retain_known_signers(node.replica.get_directory());
                 node.consensus.merge_interest(&summary.statements, &mut node.replica, time);
                 node.gossip.note_taken_entries(&summary, &node.replica);
-                let (keys, checkpoints) = (std::mem::take(&mut self.phone_keys), self.phone_checkpoints.take());
+                let (keys, mut checkpoints) = (std::mem::take(&mut self.phone_keys), self.phone_checkpoints.take());
+                if !self.assumed_checkpoints.is_empty() {
+                    // The first position of a valley counts.
+                    checkpoints.get_or_insert_default().append(&mut self.assumed_checkpoints);
+                }
                 let snapshot_requests = std::mem::take(&mut self.phone_snapshots);
                 self.phase = Phase::Commit(Summary { keys, checkpoints, snapshot_requests, ..summary }.into());
                 return Ok(Some(Event::UpdatesReceived));

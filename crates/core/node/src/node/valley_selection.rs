@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use cowbridge_protocol::{LedgerFormat, ValleyIndex};
-use cowbridge_sync::{Link, Message};
+use cowbridge_protocol::{ChargerId, LedgerFormat, ValleyIndex};
+use cowbridge_sync::Link;
 
 use crate::replica::HORIZON_S;
 use crate::{Node, Replica, ValleyState};
@@ -103,20 +103,16 @@ impl Node {
         &self.valley_selector.order
     }
 
-    /// Tells the phone which valleys the node follows, unless it is busy and follows all.
-    pub(super) fn send_followed_valleys(&self, link: &mut Link) {
+    /// See [`Summary::followed_logs`](cowbridge_sync::Summary::followed_logs). It is `None` at a busy node that follows all.
+    pub(super) fn list_followed_logs(&self, link: &Link) -> Option<Vec<ChargerId>> {
         let (directory, order) = (self.replica.get_directory(), self.list_valleys_by_distance());
         let is_followed = |&&valley: &&ValleyIndex| self.replica.get_valley_target(valley) != ValleyState::Certified;
-        if directory.can_write_format(LedgerFormat::VERSION_4)
+        let is_listed = directory.can_write_format(LedgerFormat::VERSION_4)
             && link.get_wire_version() >= Some(LedgerFormat::VERSION_4.0)
             && !order.is_empty()
-            && (self.gossip.is_low_traffic() || !order.iter().all(|valley| is_followed(&valley)))
-        {
-            let valleys = order.iter().filter(is_followed).map(|&valley| directory.get_valleys().get_valley(valley));
-            let message = Message::FollowedValleys(valleys.filter_map(|valley| valley.logs.first().copied()).collect());
-            // It must not take the bytes of a very short window.
-            link.try_send(&message, link.count_remaining_bytes() / 8 * 7);
-        }
+            && (self.gossip.is_low_traffic() || !order.iter().all(|valley| is_followed(&valley)));
+        let valleys = order.iter().filter(is_followed).map(|&valley| directory.get_valleys().get_valley(valley));
+        is_listed.then(|| valleys.filter_map(|valley| valley.logs.first().copied()).collect())
     }
 
     /// Selects the states, and converts the logs unless the caller does.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Evidence, Record, SegmentReader, Statement};
+use cowbridge_protocol::{ChargerId, CompactLengths, Evidence, Record, SegmentReader, Statement};
 use cowbridge_storage::{StorageError, load_value};
 use cowbridge_sync::{RecordSet, RequestedHead, StatementPosition};
 use serde::Deserialize;
@@ -54,7 +54,14 @@ struct StoredVisit {
 
 impl From<StoredVisit> for Visit {
     fn from(StoredVisit { charger, lengths, records, lag_entry_count, weight, .. }: StoredVisit) -> Self {
-        Self { charger, lengths: (*lengths).into(), records: records.into(), lag_entry_count, weight, is_busy: false }
+        Self {
+            charger,
+            lengths: CompactLengths::from(&*lengths).into(),
+            records: records.into(),
+            lag_entry_count,
+            weight,
+            is_busy: false,
+        }
     }
 }
 

@@ -28,7 +28,7 @@ struct StoredRegister(
 );
 
 fn migrate_visit((charger, lengths, records, lag_entry_count, weight): StoredVisit) -> Visit {
-    Visit { charger, lengths, records, lag_entry_count, weight, is_busy: false }
+    Visit { charger, lengths: lengths.into(), records, lag_entry_count, weight, is_busy: false }
 }
 
 impl Phone {

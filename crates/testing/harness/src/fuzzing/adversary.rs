@@ -336,6 +336,7 @@ impl Adversary {
                 end,
                 fingerprint,
                 is_closed,
+                is_skipped: false,
                 requests_authorizations: input.arbitrary()?,
                 authorized_end: generate_number(input)?,
                 claimed_length: generate_number(input)?,

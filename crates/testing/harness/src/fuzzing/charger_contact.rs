@@ -112,7 +112,11 @@ impl Run {
             })
         })?;
         let begin = Message::Begin { accused, receipts: receipts.clone() };
-        let Some(Message::Summary(wire)) = phone.exchange(charger, &[begin]).unwrap_or_default().pop() else {
+        let messages = match input.ratio(1, 4)? {
+            true => vec![Message::DigestRequest, begin, super::digest_values::generate_digest_report(input)?],
+            false => vec![begin],
+        };
+        let Some(Message::Summary(wire)) = phone.exchange(charger, &messages).unwrap_or_default().pop() else {
             return Ok(());
         };
         let reference = Summary::decode(*wire, None).expect("an honest charger's summary decodes");

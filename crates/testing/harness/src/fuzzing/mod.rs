@@ -5,6 +5,7 @@ mod adversary;
 mod charger_contact;
 mod checkpoint_values;
 mod decoders;
+mod digest_values;
 mod key_values;
 mod phone_contact;
 mod release_contact;

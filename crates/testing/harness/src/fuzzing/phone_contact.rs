@@ -13,6 +13,7 @@ use cowbridge_sync::{
 
 use super::adversary::{Adversary, HONEST_CHARGERS};
 use super::checkpoint_values::{generate_followed_valleys, generate_snapshot_requests};
+use super::digest_values::{generate_group_digests, generate_summary_scope};
 use super::values::{generate_list, generate_number};
 use crate::{Founding, ScriptedCharger, derive_key};
 
@@ -168,6 +169,12 @@ impl Run {
         ]);
         if input.ratio(1, 4)? {
             messages.extend([generate_snapshot_requests(input)?, generate_followed_valleys(input)?]);
+        }
+        if let Message::Summary(wire) = &summary
+            && input.ratio(1, 4)?
+        {
+            let position_count = Summary::decode((**wire).clone(), None).map_or(0, |it| it.logs.len() as u32);
+            messages.extend([generate_group_digests(input)?, generate_summary_scope(input, position_count)?]);
         }
         messages.push(summary.clone());
         let Ok(mut answers) = charger.exchange(&mut self.phone, &messages) else { return Ok(()) };

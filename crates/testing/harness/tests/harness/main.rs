@@ -86,6 +86,7 @@ mod stripped_backlogs;
 mod successor_logs;
 mod trips;
 mod validity;
+mod valley_digests;
 mod valley_snapshots;
 mod valley_states;
 mod wallet;

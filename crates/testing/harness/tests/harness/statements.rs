@@ -78,6 +78,7 @@ fn summaries_keep_lengths_and_record_sets() {
                 let authorized_end = if log % 3 == 0 { generate_length(&mut random) } else { 0 };
                 let fingerprint = random.random();
                 summary.logs.push(LogPosition {
+                    is_skipped: false,
                     start,
                     end,
                     fingerprint,

@@ -1,0 +1,67 @@
+//! The lengths of the logs at one charger, without those of the valleys that it has skipped.
+
+use cowbridge_protocol::{ChargerId, CompactLengths};
+use cowbridge_sync::LogPosition;
+use serde::{Deserialize, Serialize};
+
+/// Consecutive logs whose lengths are unknown.
+#[derive(Clone, Deserialize, Serialize)]
+struct Gap {
+    start: u32,
+    end: u32,
+    /// The logs in this gap and in all earlier ones.
+    total_count: u32,
+}
+
+#[derive(Clone, Default, Deserialize, Serialize)]
+pub(crate) struct KnownLengths {
+    /// In ascending order.
+    gaps: Box<[Gap]>,
+    /// Of the logs outside the gaps.
+    lengths: CompactLengths,
+}
+
+impl KnownLengths {
+    /// `lengths` and the charger's `positions` are indexed by log.
+    pub fn new(lengths: &[u32], positions: &[LogPosition]) -> Self {
+        let (mut gaps, mut known, mut start) = (Vec::<Gap>::new(), Vec::new(), 0);
+        for run in positions.chunk_by(|left, right| left.is_skipped == right.is_skipped) {
+            let end = start + run.len();
+            if run[0].is_skipped {
+                let total_count = gaps.last().map_or(0, |gap| gap.total_count) + run.len() as u32;
+                gaps.push(Gap { start: start as u32, end: end as u32, total_count });
+            } else {
+                known.extend_from_slice(&lengths[start..end]);
+            }
+            start = end;
+        }
+        Self { gaps: gaps.into(), lengths: known[..].into() }
+    }
+
+    /// A log of which the charger had not heard has the length 0.
+    #[inline]
+    pub fn find_length(&self, log: ChargerId) -> Option<u32> {
+        let gap = self.gaps[..self.gaps.partition_point(|gap| gap.start <= log.0)].last();
+        let index = log.0.saturating_sub(gap.map_or(0, |gap| gap.total_count));
+        gap.is_none_or(|gap| gap.end <= log.0).then(|| self.lengths.get_length(index as usize))
+    }
+}
+
+impl From<CompactLengths> for KnownLengths {
+    fn from(lengths: CompactLengths) -> Self {
+        Self { gaps: Box::default(), lengths }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn skipped_logs_have_no_length_and_the_others_keep_theirs() {
+        let positions = [1, 0, 0, 1, 1, 0, 1].map(|flag| LogPosition { is_skipped: flag == 1, ..Default::default() });
+        let lengths = KnownLengths::new(&[10, 11, 70_000, 13, 14, 15, 16], &positions);
+        let found = Vec::from_iter(ChargerId::range(0..8).map(|log| lengths.find_length(log)));
+        assert_eq!(found, [None, Some(11), Some(70_000), None, None, Some(15), None, Some(0)]);
+    }
+}
