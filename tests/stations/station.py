@@ -224,6 +224,8 @@ class Station:
 
 
 def create_acceptance(call: Call) -> Payload:
+    if call.action == "UnlockConnector":
+        return {"status": "Unlocked"}
     if call.action != "SetVariables":
         return {"status": "Accepted"}
     results = [

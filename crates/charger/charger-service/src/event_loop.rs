@@ -67,6 +67,7 @@ impl EventLoop {
             if let Some(status) = station_status {
                 charger.set_station_fault_count(status.count_faults());
                 charger.set_connector_outage(!status.has_working_connector());
+                charger.set_faults(status.faults);
             }
             commands.into_iter().for_each(|command| self.handle_command(&mut charger, command, time));
             if Instant::now() >= scrub_deadline {

@@ -14,13 +14,14 @@ use cowbridge_runtime::{
     ConnectionLimits, ConnectionPool, Limits, LinkStatistics, RuntimeError, TransportError, bind_port_pair,
     get_unix_time, run_contact, spawn_connections, start_watchdog,
 };
-use cowbridge_stations::{Server, StatusHandle};
+use cowbridge_stations::{MaintenanceHandle, Server, StatusHandle};
 use cowbridge_sync::ContactError;
 use cowbridge_webrtc::Gateway;
 use parking_lot::Mutex;
 
 use crate::contact_history::ContactHistory;
 use crate::event_loop::{EventLoop, EventLoopHandle};
+use crate::maintenance_socket::{bind_maintenance_socket, serve_maintenance};
 use crate::meter::close_sessions_in_full;
 use crate::shared::SharedCharger;
 use crate::status_socket::{bind_status_socket, serve_live_state};
@@ -60,11 +61,13 @@ impl ChargerService {
         let (listener, gateway) = bind_port_pair(config.listen, Gateway::bind).map_err(report_listen_error)?;
         let address = listener.local_addr().map_err(report_listen_error)?;
         let status_listener = bind_status_socket(&config.data_directory)?;
+        let maintenance_listener = bind_maintenance_socket(&config.data_directory)?;
         measure_free_disk(&config.data_directory).into_iter().for_each(|count| charger.set_free_disk_bytes(count));
         // From here on this thread must not lock the charger: after a fatal error the mutex stays locked.
         let (fatal_errors, receiver) = channel();
         let charger = SharedCharger::new(charger, fatal_errors.clone());
-        let stations = start_meter(config, charger.clone(), &fatal_errors)?;
+        let (stations, maintenance) = start_meter(config, charger.clone(), &fatal_errors)?.unzip();
+        spawn_task(&fatal_errors, move || serve_maintenance(&maintenance_listener, maintenance.as_ref()));
         let service = Self::spawn_event_loop(charger, stations, Arc::new(get_unix_time), &fatal_errors);
         tracing::info!(charger = name, %address, "listening for phones");
         let (status_service, phone_service, limits) = (service.clone(), service.clone(), config.limits);
@@ -221,12 +224,12 @@ fn measure_free_disk(data_directory: &Path) -> Option<u64> {
     result.inspect_err(|error| tracing::warn!(%error, ?data_directory, "cannot measure the free disk space")).ok()
 }
 
-/// Starts the thread that closes sessions. Returns the stations' status if there are stations.
+/// Starts the thread that closes sessions. Returns the stations' handles if there are stations.
 fn start_meter(
     config: &ChargerConfig,
     charger: SharedCharger,
     fatal_errors: &Sender<RuntimeError>,
-) -> Result<Option<StatusHandle>, RuntimeError> {
+) -> Result<Option<(StatusHandle, MaintenanceHandle)>, RuntimeError> {
     match config.meter.clone() {
         Meter::Full { session_duration_s } => {
             spawn_task(fatal_errors, move || Ok(close_sessions_in_full(&charger, session_duration_s)?));
@@ -235,10 +238,10 @@ fn start_meter(
         Meter::Ocpp(ocpp) => {
             let disk = config.open_disk(StoreDirectory::Stations)?;
             let server = Server::bind(ocpp, disk).map_err(|error| RuntimeError::Server(error.into()))?;
-            let status = server.get_status_handle();
+            let handles = (server.get_status_handle(), server.get_maintenance_handle());
             tracing::info!(address = %server.get_local_address()?, "listening for stations");
             spawn_task(fatal_errors, move || server.run(&charger).map_err(|error| RuntimeError::Server(error.into())));
-            Ok(Some(status))
+            Ok(Some(handles))
         }
     }
 }

@@ -25,24 +25,32 @@ pub struct LiveState {
     pub statements: Vec<ByteBuf>,
 }
 
-/// The caller holds the data directory's lock, so an existing socket belongs to a process that has ended.
 pub(crate) fn bind_status_socket(data_directory: &Path) -> Result<UnixListener, RuntimeError> {
-    let path = data_directory.join(SOCKET_FILE);
-    match fs::remove_file(&path) {
+    bind_socket(&data_directory.join(SOCKET_FILE))
+}
+
+/// The caller holds the data directory's lock, so an existing socket belongs to a process that has ended.
+pub(crate) fn bind_socket(path: &Path) -> Result<UnixListener, RuntimeError> {
+    match fs::remove_file(path) {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-        _ => UnixListener::bind(&path),
+        _ => UnixListener::bind(path),
     }
-    .map_err(RuntimeError::from_io(&path))
+    .map_err(RuntimeError::from_io(path))
 }
 
 pub(crate) fn serve_live_state(listener: &UnixListener, get_state: impl Fn() -> LiveState) -> ! {
+    serve_connections(listener, |mut stream| stream.write_all(&serde_json::to_vec(&get_state())?))
+}
+
+/// Serves one connection at a time.
+pub(crate) fn serve_connections(listener: &UnixListener, serve: impl Fn(&UnixStream) -> io::Result<()>) -> ! {
     loop {
-        let result = listener.accept().and_then(|(mut stream, _)| {
+        let result = listener.accept().and_then(|(stream, _)| {
             stream.set_write_timeout(Some(TIMEOUT))?;
-            stream.write_all(&serde_json::to_vec(&get_state())?)
+            serve(&stream)
         });
         if let Err(error) = result {
-            tracing::warn!(%error, "cannot answer a status query");
+            tracing::warn!(%error, "cannot answer a local command");
             std::thread::sleep(cowbridge_runtime::ACCEPT_RETRY_DELAY);
         }
     }

@@ -80,6 +80,7 @@ impl ChargerContact {
         }
         if std::mem::take(&mut self.is_commit_next) {
             charger.write_deferred_operations(self.sale.is_purchase(), time);
+            charger.write_due_fault_report(time);
             charger.node.write_due_report(self.sale.is_purchase(), time);
         }
         while let Some(event) = self.contact.poll_event(&mut charger.node, time)? {

@@ -7,6 +7,7 @@ use cowbridge_sync::Greeting;
 use serde::{Deserialize, Serialize};
 
 use crate::Charger;
+use crate::faults::FaultReporter;
 use crate::resources::ResourceMonitor;
 
 /// The median of this many visitors' clocks is the reference, so a few wrong ones do not matter.
@@ -32,6 +33,7 @@ pub(crate) struct Health {
     /// The first of the contacts in a row that have found no working connector.
     connector_outage_time: Option<i64>,
     resources: ResourceMonitor,
+    pub faults: FaultReporter,
 }
 
 /// Why a charger needs a newer release.

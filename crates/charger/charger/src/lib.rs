@@ -10,6 +10,7 @@ mod charger;
 mod contact;
 mod deferred;
 mod draft;
+mod faults;
 mod health;
 mod machine;
 mod outage;

@@ -8,9 +8,11 @@ use crate::checkpoint::Checkpoint;
 use crate::command::{HEARTBEAT_INTERVAL_S, list_setup_commands};
 use crate::config::{Config, ConfigError};
 use crate::connectors::ConnectorState;
+use crate::faults::FaultTracker;
 use crate::frame::{Frame, FrameError, Version, encode_result};
 use crate::ledger::{Close, OpenSession};
 use crate::link::Link;
+use crate::maintenance::{Maintenance, MaintenanceError, MaintenanceRequest, MaintenanceResult};
 use crate::message::{Message, Report, parse_time};
 use crate::report_timer::ReportTimer;
 use crate::reports::{Context, Outcome};
@@ -42,6 +44,8 @@ pub struct Output {
     pub closes: Vec<Close>,
     /// Station ID and text frame, in sending order.
     pub frames: Vec<(String, String)>,
+    /// Set when a maintenance request has ended.
+    pub maintenance_result: Option<MaintenanceResult>,
 }
 
 pub struct CentralSystem {
@@ -50,6 +54,8 @@ pub struct CentralSystem {
     saved_state: Option<State>,
     checkpoint: Checkpoint,
     suspensions: Suspensions,
+    faults: FaultTracker,
+    maintenance: Option<Maintenance>,
     links: BTreeMap<String, Link>,
     frames: Vec<(String, String)>,
     call_count: u64,
@@ -87,6 +93,8 @@ impl CentralSystem {
             saved_state: None,
             checkpoint: Checkpoint::default(),
             suspensions: Suspensions::default(),
+            faults: FaultTracker::default(),
+            maintenance: None,
             links: BTreeMap::new(),
             frames: Vec::new(),
             call_count: 0,
@@ -126,6 +134,16 @@ impl CentralSystem {
         })
     }
 
+    /// Unless it fails at once, a later [`Output`] has the result.
+    pub fn request_maintenance(&mut self, request: MaintenanceRequest, now: Time) -> MaintenanceResult {
+        if self.maintenance.is_some() {
+            return Err(MaintenanceError::Busy);
+        }
+        let now = self.convert_time(now).monotonic_s;
+        self.maintenance = Some(Maintenance::new(request, &self.config, &self.state, now)?);
+        Ok(())
+    }
+
     /// Adopts new sessions, applies timeouts and returns what to do. Call it after each input and once a second.
     pub fn poll(&mut self, open_sessions: &[OpenSession], now: Time) -> Output {
         let now = self.convert_time(now);
@@ -143,6 +161,10 @@ impl CentralSystem {
             let age_s = if is_waiting { now.unix_s.saturating_sub(start_time).max(0) as u64 } else { 0 };
             session.paid_at.get_or_insert(now.monotonic_s.saturating_sub(age_s));
         }
+        let maintenance = self.maintenance.as_mut();
+        let maintenance_result =
+            maintenance.and_then(|it| it.poll_result(&mut self.state, &mut self.links, now.monotonic_s));
+        self.maintenance.take_if(|_| maintenance_result.is_some());
         self.expire_sessions(now);
         self.schedule_stops(now.monotonic_s);
         self.expire_transactions(now);
@@ -171,11 +193,19 @@ impl CentralSystem {
             checkpoint: self.checkpoint.update_from(&self.state).then(|| self.checkpoint.clone()),
             closes: open_sequences.iter().filter_map(|sequence| self.state.sessions[sequence].close).collect(),
             frames: std::mem::take(&mut self.frames),
+            maintenance_result,
         }
     }
 
     pub fn get_status(&self) -> Status {
-        Status::new(&self.config, &self.state, &self.links, &self.suspensions)
+        let maintained_connectors = self.maintenance.as_ref().map_or(&[][..], |it| &it.connectors);
+        Status::new(&self.config, &self.state, &self.links, &self.suspensions, maintained_connectors)
+    }
+
+    /// Returns the status with its faults. A fault's duration counts from the first call that lists it.
+    pub fn poll_status(&mut self) -> Status {
+        let (status, sources) = (self.get_status(), (&self.config, &self.state, &self.suspensions));
+        Status { faults: self.faults.poll_faults(sources, &status, self.latest_input_at), ..status }
     }
 
     /// Returns `None` unless the session has been polled, and is open or recently closed.
@@ -229,6 +259,7 @@ impl CentralSystem {
             *link = Link::new(version, list_setup_commands(&self.config, station, &self.state, version), now);
             link.has_booted = true;
             self.state.apply_boot(station);
+            self.faults.record_boot(station_id);
             station.connectors.iter().for_each(|connector| self.suspensions.record_boot(connector.number, now.unix_s));
         }
         link.record_call(now.monotonic_s);
@@ -277,10 +308,17 @@ impl CentralSystem {
                 let session = self.state.find_named_session(station, &Report { tag, ..Report::default() });
                 encode_authorization(version, session.is_some())
             }
-            Message::Statuses(reports) => {
+            Message::Statuses(reports, errors) => {
                 for report in reports {
+                    let connector = station.find_connector(report.ocpp_id);
+                    let is_out_of_service = |link: &Link, state: &State| {
+                        connector.is_some_and(|it| {
+                            link.get_connector_state(state, station_id, it) >= ConnectorState::Unavailable
+                        })
+                    };
+                    let was_out_of_service = is_out_of_service(link, &self.state);
                     let is_faulted = report.state >= ConnectorState::Unavailable;
-                    if let Some(connector) = station.find_connector(report.ocpp_id) {
+                    if let Some(connector) = connector {
                         link.record_status(connector, &report, now);
                     }
                     if report.ocpp_id == Some(0) {
@@ -290,7 +328,13 @@ impl CentralSystem {
                         link.is_faulted &= is_faulted;
                         link.record_status_change();
                     }
+                    if let Some(connector) =
+                        connector.filter(|_| was_out_of_service && !is_out_of_service(link, &self.state))
+                    {
+                        self.faults.record_recovery(station_id, connector.ocpp_id);
+                    }
                 }
+                errors.into_iter().for_each(|error| self.faults.record_error(station_id, error));
                 json!({})
             }
             Message::Start(report) => {

@@ -42,6 +42,13 @@ pub(crate) enum Command {
     Stop {
         transaction_id: String,
     },
+    Reset {
+        is_hard: bool,
+    },
+    Unlock {
+        ocpp_id: u32,
+        socket_id: u8,
+    },
 }
 
 /// A transaction profile that allows full power until `cutoff_s`, and none afterwards.
@@ -157,6 +164,8 @@ impl Command {
             Self::Stop { transaction_id } => {
                 ("RemoteStopTransaction", json!({"transactionId": encode_integer_id(transaction_id)}))
             }
+            Self::Reset { is_hard } => ("Reset", json!({"type": if *is_hard { "Hard" } else { "Soft" }})),
+            Self::Unlock { ocpp_id, .. } => ("UnlockConnector", json!({"connectorId": ocpp_id})),
         }
     }
 
@@ -189,6 +198,10 @@ impl Command {
                 ("SetChargingProfile", json!({"evseId": profile.connector.ocpp_id, "chargingProfile": encoded}))
             }
             Self::Stop { transaction_id } => ("RequestStopTransaction", json!({"transactionId": transaction_id})),
+            Self::Reset { .. } => ("Reset", json!({"type": "Immediate"})),
+            Self::Unlock { ocpp_id, socket_id } => {
+                ("UnlockConnector", json!({"evseId": ocpp_id, "connectorId": socket_id}))
+            }
         }
     }
 }

@@ -12,7 +12,8 @@ use crate::command::{Command, Profile, has_error_code, is_accepted, list_status_
 use crate::config::{Config, ConnectorConfig, StationConfig};
 use crate::connectors::ConnectorState;
 use crate::frame::{Version, encode_call};
-use crate::message::{Activity, Report, StatusReport, parse_time};
+use crate::maintenance::{MaintenanceCall, MaintenanceError};
+use crate::message::{Activity, Report, StatusReport, parse_text, parse_time};
 use crate::queue_probe::QueueProbe;
 use crate::rating::CLOCK_TOLERANCE_S;
 use crate::readings::RegisterStreams;
@@ -55,6 +56,7 @@ pub(crate) struct Link {
     pub queue_probe: QueueProbe,
     pub clock: StationClock,
     pub register_streams: RegisterStreams,
+    pub maintenance_call: Option<MaintenanceCall>,
     /// The pause after the last request for a sample. It doubles with each timeout, and is 0 after a response.
     sample_backoff_s: u64,
     /// The end of that pause.
@@ -139,6 +141,7 @@ impl Link {
             is_queue_quiet: false,
             clock: StationClock::new(now),
             register_streams: RegisterStreams::default(),
+            maintenance_call: None,
             sample_backoff_s: 0,
             next_sample_request_at: 0,
             statuses: BTreeMap::new(),
@@ -225,6 +228,13 @@ impl Link {
 
     pub fn handle_response(&mut self, state: &mut State, id: &str, payload: &Value, now: Time) {
         if let Some(call) = self.pending_call.take_if(|call| call.id == id) {
+            if matches!(call.command, Command::Reset { .. } | Command::Unlock { .. }) {
+                let result = match parse_text(&payload["status"]).as_deref() {
+                    Some("Accepted" | "Scheduled" | "Unlocked") => Ok(()),
+                    status => Err(MaintenanceError::Refused(status.unwrap_or("CALLERROR").into())),
+                };
+                self.maintenance_call = Some(MaintenanceCall::Complete(result));
+            }
             let is_accepted = match call.command {
                 Command::ProbeQueue => payload["messagesInQueue"] != true,
                 _ => is_accepted(payload),
@@ -260,7 +270,8 @@ impl Link {
         self.queue_status_polls(station, state, now);
         // Settings precede a start, because they may apply only to later transactions, unless they are timing out.
         let command = self
-            .poll_stop(station, state, now)
+            .poll_maintenance()
+            .or_else(|| self.poll_stop(station, state, now))
             .or_else(|| self.setup_commands.pop_front_if(|_| !self.has_unanswered_call))
             .or_else(|| self.poll_start(config, station, state, now))
             .or_else(|| self.poll_profile(config, station, state, now))
@@ -270,6 +281,12 @@ impl Link {
         let frame = encode_call(&id, action, &payload);
         self.pending_call = Some(PendingCall { id, command, sent_at: now });
         Some(frame)
+    }
+
+    fn poll_maintenance(&mut self) -> Option<Command> {
+        let call = self.maintenance_call.as_mut().filter(|call| matches!(call, MaintenanceCall::Queued(_)))?;
+        let MaintenanceCall::Queued(command) = std::mem::replace(call, MaintenanceCall::Sent) else { return None };
+        Some(command)
     }
 
     fn expire_call(&mut self, config: &Config, station: &StationConfig, state: &mut State, now: u64) {
@@ -294,6 +311,9 @@ impl Link {
                 let backoff_s = (2 * self.sample_backoff_s).clamp(8 * CALL_TIMEOUT_S, MAXIMUM_SAMPLE_BACKOFF_S);
                 self.sample_backoff_s = if result == CallResult::TimedOut { backoff_s } else { 0 };
                 self.next_sample_request_at = now + self.sample_backoff_s;
+            }
+            Command::Reset { .. } | Command::Unlock { .. } if result == CallResult::TimedOut => {
+                self.maintenance_call = Some(MaintenanceCall::Complete(Err(MaintenanceError::NoAnswer)));
             }
             Command::ProbeQueue if is_accepted => self.queue_probe.record_success(),
             Command::ProbeQueue => self.queue_probe.record_failure(now + RETRY_INTERVAL_S),

@@ -6,6 +6,7 @@
 use serde_json::Value;
 
 use crate::connectors::ConnectorState;
+use crate::faults::ErrorReport;
 use crate::frame::{FrameError, Version};
 use crate::readings::{Location, Readings, RegisterStreams, parse_register_wh};
 
@@ -18,8 +19,8 @@ pub(crate) enum Message {
     Authorize {
         tag: Option<String>,
     },
-    /// `StatusNotification`, or the connector states in an OCPP 2.0.1 `NotifyEvent`.
-    Statuses(Vec<StatusReport>),
+    /// `StatusNotification`, or the connector states and errors in an OCPP 2.0.1 `NotifyEvent`.
+    Statuses(Vec<StatusReport>, Vec<ErrorReport>),
     /// OCPP 1.6 `StartTransaction`.
     Start(Report),
     /// `MeterValues`.
@@ -94,13 +95,20 @@ impl Message {
             (_, "Authorize") => Self::Authorize { tag: parse_tag(payload) },
             (_, "DataTransfer") => Self::DataTransfer,
             (Version::V16, "StatusNotification") => {
-                Self::Statuses(vec![parse_status(&payload["connectorId"], &Value::Null, &payload["status"], payload)])
+                let status = parse_status(&payload["connectorId"], &Value::Null, &payload["status"], payload);
+                Self::Statuses(vec![status], Vec::from_iter(ErrorReport::from_status(payload)))
             }
             (Version::V201, "StatusNotification") => {
                 let status = &payload["connectorStatus"];
-                Self::Statuses(vec![parse_status(&payload["evseId"], &payload["connectorId"], status, payload)])
+                Self::Statuses(
+                    vec![parse_status(&payload["evseId"], &payload["connectorId"], status, payload)],
+                    Vec::new(),
+                )
             }
-            (Version::V201, "NotifyEvent") => Self::Statuses(parse_status_events(payload)),
+            (Version::V201, "NotifyEvent") => {
+                let events = payload["eventData"].as_array().into_iter().flatten();
+                Self::Statuses(parse_status_events(payload), events.filter_map(ErrorReport::from_event).collect())
+            }
             (Version::V16, "StartTransaction") => {
                 let begin_wh = parse_register_wh(&payload["meterStart"]);
                 Self::Start(parse_report(payload, Readings { begin_wh, ..Readings::default() }))
@@ -259,10 +267,10 @@ fn parse_tag(payload: &Value) -> Option<String> {
     Some(tag.to_ascii_uppercase())
 }
 
-fn parse_text(value: &Value) -> Option<String> {
+pub(crate) fn parse_text(value: &Value) -> Option<String> {
     Some(value.as_str()?.chars().take(MAXIMUM_TEXT_LENGTH).collect())
 }
 
-fn parse_integer(value: &Value) -> Option<u32> {
+pub(crate) fn parse_integer(value: &Value) -> Option<u32> {
     value.as_u64().and_then(|integer| integer.try_into().ok()).or_else(|| value.as_str()?.parse().ok())
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use crate::central_system::{CentralSystem, Time};
 use crate::config::{Config, ConfigError};
 use crate::ledger::SessionLedger;
+use crate::maintenance::{MaintenanceHandle, MaintenanceRequest, MaintenanceResult};
 use crate::state::State;
 use crate::status::Status;
 use crate::websocket::{Event, EventKind, accept_connections};
@@ -28,6 +29,10 @@ pub struct Server {
     disk: Box<dyn Disk>,
     central_system: CentralSystem,
     status: StatusHandle,
+    maintenance: MaintenanceHandle,
+    maintenance_requests: Receiver<(MaintenanceRequest, Sender<MaintenanceResult>)>,
+    /// For the request in progress.
+    maintenance_reply: Option<Sender<MaintenanceResult>>,
     /// The current connection of each station, by station ID.
     connections: BTreeMap<String, Connection>,
 }
@@ -67,12 +72,23 @@ impl Server {
     pub fn bind(config: Config, disk: Box<dyn Disk>) -> Result<Self, ServerError> {
         config.validate()?;
         let state = State::load(&*disk, &config, get_unix_s())?;
-        let central_system = CentralSystem::new(config.clone(), state)?;
+        let mut central_system = CentralSystem::new(config.clone(), state)?;
         let address = config.listen;
         let listener =
             cowbridge_runtime::bind_listener(address).map_err(|source| ServerError::Listen { address, source })?;
-        let status = StatusHandle(Arc::new(Mutex::new(central_system.get_status())));
-        Ok(Self { config, listener, disk, central_system, status, connections: BTreeMap::new() })
+        let status = StatusHandle(Arc::new(Mutex::new(central_system.poll_status())));
+        let (sender, maintenance_requests) = channel();
+        Ok(Self {
+            config,
+            listener,
+            disk,
+            central_system,
+            status,
+            maintenance: MaintenanceHandle(sender),
+            maintenance_requests,
+            maintenance_reply: None,
+            connections: BTreeMap::new(),
+        })
     }
 
     pub fn get_local_address(&self) -> io::Result<SocketAddr> {
@@ -81,6 +97,10 @@ impl Server {
 
     pub fn get_status_handle(&self) -> StatusHandle {
         self.status.clone()
+    }
+
+    pub fn get_maintenance_handle(&self) -> MaintenanceHandle {
+        self.maintenance.clone()
     }
 
     /// Serves stations until the state cannot be saved. Every connector is then offline and the process should exit.
@@ -105,11 +125,17 @@ impl Server {
             if let Ok(event) = event {
                 self.handle_event(event, now);
             }
+            if let Ok((request, reply)) = self.maintenance_requests.try_recv() {
+                match self.central_system.request_maintenance(request, now) {
+                    Ok(()) => self.maintenance_reply = Some(reply),
+                    error => _ = reply.send(error),
+                }
+            }
             let result = self.apply_output(ledger, now);
             if result.is_err() {
                 self.config.stations.iter().for_each(|station| self.central_system.handle_disconnect(&station.id));
             }
-            let status = self.central_system.get_status();
+            let status = self.central_system.poll_status();
             *self.status.0.lock() = status;
             result?;
         }
@@ -151,6 +177,9 @@ impl Server {
                 Ok(()) => tracing::info!(close.sequence, close.delivered_wh, "session closed"),
                 Err(error) => tracing::warn!(close.sequence, %error, "cannot close the session; retrying"),
             }
+        }
+        if let Some(result) = output.maintenance_result {
+            self.maintenance_reply.take().into_iter().for_each(|reply| _ = reply.send(result.clone()));
         }
         for (station_id, frame) in output.frames {
             // A full queue means that the station does not read. It must not block the other stations.

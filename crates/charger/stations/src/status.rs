@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cowbridge_protocol::ObservedFault;
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
@@ -26,6 +27,9 @@ pub struct Status {
     pub unattributed_wh: u64,
     /// Transactions settled without a session, including those whose energy is unknown.
     pub unattributed_transaction_count: u64,
+    /// Only [`CentralSystem::poll_status`](crate::CentralSystem::poll_status) lists them.
+    #[serde(default)]
+    pub faults: Vec<ObservedFault>,
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -98,6 +102,12 @@ impl SessionProgress {
     }
 }
 
+impl StationStatus {
+    pub(crate) fn has_wrong_clock(&self) -> bool {
+        self.clock_error_s.is_some_and(|error_s| error_s.unsigned_abs() > MAXIMUM_CLOCK_ERROR_S)
+    }
+}
+
 impl Status {
     pub fn has_available_connector(&self) -> bool {
         self.stations.iter().flat_map(|station| &station.connectors).any(|connector| connector.is_available)
@@ -113,8 +123,7 @@ impl Status {
     pub fn count_faults(&self) -> u32 {
         let connectors = self.stations.iter().flat_map(|station| &station.connectors);
         let connector_count = connectors.filter(|connector| connector.state >= ConnectorState::Unavailable).count();
-        let clock_errors_s = self.stations.iter().filter_map(|station| station.clock_error_s);
-        let clock_count = clock_errors_s.filter(|error_s| error_s.unsigned_abs() > MAXIMUM_CLOCK_ERROR_S).count();
+        let clock_count = self.stations.iter().filter(|station| station.has_wrong_clock()).count();
         let has_fault = |session: &&SessionStatus| {
             session.flags.iter().any(|flag| !matches!(flag, Flag::NeverStarted | Flag::PauseExceeded))
         };
@@ -132,6 +141,7 @@ impl Status {
         state: &State,
         links: &BTreeMap<String, Link>,
         suspensions: &Suspensions,
+        maintained_connectors: &[u16],
     ) -> Self {
         let stations = config.stations.iter().map(|station| {
             let link = links.get(&station.id);
@@ -143,7 +153,7 @@ impl Status {
                     (Some(reported), Some(_)) => reported.max(ConnectorState::Busy),
                     (Some(reported), None) => reported,
                 };
-                let is_available = connector_state.can_start();
+                let is_available = connector_state.can_start() && !maintained_connectors.contains(&connector.number);
                 ConnectorStatus { number: connector.number, state: connector_state, is_available }
             });
             let rejected_settings = link.iter().flat_map(|link| &link.rejected_settings);
@@ -176,6 +186,7 @@ impl Status {
             excess_wh: state.excess_wh,
             unattributed_wh: state.unattributed_wh + idle_meters.map(Meter::get_billable_wh).sum::<u64>(),
             unattributed_transaction_count: state.unattributed_transaction_count,
+            faults: Vec::new(),
         }
     }
 }

@@ -7,14 +7,23 @@
 use std::num::NonZeroU32;
 
 use cowbridge_protocol::codec::{Reader, append_encoding, require_range};
-use cowbridge_protocol::{CHANNEL_STEP_COUNT, ChannelId, ChargerId, DecodeError, DriverId};
+use cowbridge_protocol::{CHANNEL_STEP_COUNT, ChannelId, ChargerId, DecodeError, DriverId, FaultReport};
+use serde::{Deserialize, Serialize};
 
 use crate::state::Declarations;
-use crate::{Account, Channel, Citations, LogState, Rejection};
+use crate::{Account, Channel, Citations, DatedReport, LogState, Rejection};
 
 /// The bits below it tell which of an account's numbers are not zero.
 const HAS_OPEN_CHANNEL: u8 = 1 << NUMBER_COUNT;
 const NUMBER_COUNT: usize = 6;
+
+/// The first two variants encode as an `Option<DatedReport>`, which is all that a state had before format 4.
+#[derive(Deserialize, Serialize)]
+enum Reports {
+    None,
+    Plain(DatedReport),
+    WithFaults(Option<DatedReport>, Box<FaultReport>),
+}
 
 fn encode_account(account: &Account, log: ChargerId, output: &mut Vec<u8>) {
     let Account { driver, escrow_wh, deposited_wh, key_record_end, order_nonce, payment_end, channel } = *account;
@@ -80,14 +89,19 @@ impl LogState {
             advances,
             recalls,
             selected_epoch,
-            declarations: Declarations { last_report, format_3_start, deposit_base, key_selections },
+            declarations: Declarations { last_report, format_3_start, deposit_base, key_selections, faults },
             plan_switches,
             unknown_escrows,
         } = self;
         assert!(unknown_escrows.is_none(), "log={log}: a partial state has no canonical encoding");
         let mut output = Vec::new();
         append_encoding(&mut output, &(log, length, minute, write_budget, selected_epoch, plan_switches));
-        append_encoding(&mut output, &(last_report, format_3_start, deposit_base, key_selections));
+        let reports = match (*last_report, faults.clone()) {
+            (None, None) => Reports::None,
+            (Some(report), None) => Reports::Plain(report),
+            (report, Some(faults)) => Reports::WithFaults(report, faults),
+        };
+        append_encoding(&mut output, &(reports, format_3_start, deposit_base, key_selections));
         append_encoding(&mut output, &(open_sessions, transfer_ends, advances, recalls));
         for index in 0..self.count_accounts() {
             encode_account(&self.read_account(index, citations)?, *log, &mut output);
@@ -99,8 +113,13 @@ impl LogState {
     pub fn decode_canonical(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
         let (log, length, minute, write_budget, selected_epoch, plan_switches) = reader.read_value()?;
-        let (last_report, format_3_start, deposit_base, key_selections): (_, Option<NonZeroU32>, _, _) =
+        let (reports, format_3_start, deposit_base, key_selections): (_, Option<NonZeroU32>, _, _) =
             reader.read_value()?;
+        let (last_report, faults) = match reports {
+            Reports::None => (None, None),
+            Reports::Plain(report) => (Some(report), None),
+            Reports::WithFaults(report, faults) => (report, Some(faults)),
+        };
         let (open_sessions, transfer_ends, advances, recalls) = reader.read_value()?;
         let mut accounts = Vec::new();
         while !reader.is_empty() {
@@ -118,7 +137,7 @@ impl LogState {
             advances,
             recalls,
             selected_epoch,
-            declarations: Declarations { last_report, format_3_start, deposit_base, key_selections },
+            declarations: Declarations { last_report, format_3_start, deposit_base, key_selections, faults },
             plan_switches,
             unknown_escrows: None,
         })

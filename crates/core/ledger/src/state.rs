@@ -5,8 +5,8 @@ use std::num::NonZeroU32;
 
 use cowbridge_fba::{PlanId, PlanSwitch};
 use cowbridge_protocol::{
-    ChannelLink, ChargerId, ChargerReport, Directory, DriverId, Entry, Epoch, Hash, KeyId, LedgerFormat, LinkRewind,
-    Operation, PrivateRecord, RecordNumber, Signature, Signed, TransferOrder,
+    ChannelLink, ChargerId, ChargerReport, Directory, DriverId, Entry, Epoch, FaultReport, Hash, KeyId, LedgerFormat,
+    LinkRewind, Operation, PrivateRecord, RecordNumber, Signature, Signed, TransferOrder,
 };
 use serde::{Deserialize, Serialize};
 
@@ -158,6 +158,9 @@ pub struct Declarations {
     pub deposit_base: u32,
     /// Each `SelectKey`, with the sequence number after its entry.
     pub key_selections: Vec<(KeyId, u32)>,
+    /// The last fault report. Stores of earlier releases lack it, so its encoders write it separately.
+    #[serde(skip)]
+    pub faults: Option<Box<FaultReport>>,
 }
 
 impl Declarations {

@@ -1,7 +1,7 @@
 //! How a snapshot stores a log's [`Declarations`]. Version 2 stored only an optional report,
 //! whose tags are the first two variants.
 
-use cowbridge_protocol::{ChargerReport, LedgerFormat, Resources, SoftwareVersion};
+use cowbridge_protocol::{ChargerReport, FaultReport, LedgerFormat, Resources, SoftwareVersion};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::DatedReport;
@@ -19,10 +19,16 @@ enum StoredDeclarations {
         minute: u32,
     },
     Version3(Declarations),
+    WithFaults(Declarations, Box<FaultReport>),
 }
 
 pub fn serialize<S: Serializer>(declarations: &Declarations, serializer: S) -> Result<S::Ok, S::Error> {
-    StoredDeclarations::Version3(declarations.clone()).serialize(serializer)
+    let mut declarations = declarations.clone();
+    match declarations.faults.take() {
+        None => StoredDeclarations::Version3(declarations),
+        Some(faults) => StoredDeclarations::WithFaults(declarations, faults),
+    }
+    .serialize(serializer)
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Declarations, D::Error> {
@@ -41,5 +47,6 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Declara
             Declarations { last_report: Some(DatedReport { report, minute }), ..Declarations::default() }
         }
         StoredDeclarations::Version3(declarations) => declarations,
+        StoredDeclarations::WithFaults(declarations, faults) => Declarations { faults: Some(faults), ..declarations },
     })
 }

@@ -10,8 +10,8 @@ use cowbridge_fba::{PlanId, PlanSwitch};
 use cowbridge_protocol::codec::Reader;
 use cowbridge_protocol::{
     AllowanceTerms, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, ChargerReport, DriverId, Entry, Epoch,
-    KeyId, LinkRewind, OPENED_ACCOUNT, Operation, PrivateRecord, PublicKey, RateSelection, RecordNumber, Signable,
-    Signature, Signed, SingleUsePayment, TransferOrder, count_steps,
+    FaultReport, KeyId, LinkRewind, OPENED_ACCOUNT, Operation, PrivateRecord, PublicKey, RateSelection, RecordNumber,
+    Signable, Signature, Signed, SingleUsePayment, TransferOrder, count_steps,
 };
 
 use crate::{
@@ -84,6 +84,7 @@ pub(crate) struct Transition<'a, C> {
     deposit_base: u32,
     format_3_start: Option<NonZeroU32>,
     report: Option<ChargerReport>,
+    faults: Option<Box<FaultReport>>,
     has_payment: bool,
     has_transfer_out: bool,
     /// The index that [`OPENED_ACCOUNT`] stands for.
@@ -99,6 +100,7 @@ impl<'a, C: Citations> Transition<'a, C> {
             deposit_base: state.declarations.deposit_base,
             format_3_start: state.declarations.format_3_start,
             report: None,
+            faults: None,
             state,
             citations,
             verifies_authorizations: matches!(authorizations, Authorizations::Verify(_)),
@@ -134,6 +136,9 @@ impl<'a, C: Citations> Transition<'a, C> {
         self.state.selected_epoch = self.selected_epoch;
         self.state.declarations.deposit_base = self.deposit_base;
         self.state.declarations.format_3_start = self.format_3_start;
+        if self.faults.is_some() {
+            self.state.declarations.faults = self.faults;
+        }
         if let Some(report) = self.report {
             self.state.declarations.last_report = Some(DatedReport { report, minute: self.state.minute });
         }
@@ -181,6 +186,10 @@ impl<'a, C: Citations> Transition<'a, C> {
                 self.report = Some(report);
                 return Ok(self.spend_budget(REPORT_COST)?);
             }
+            Operation::FaultReport(ref report) => {
+                self.faults = Some(report.clone());
+                return Ok(self.spend_budget(REPORT_COST + report.count_bytes() as u32)?);
+            }
             Operation::CiteAllowance { record } => {
                 self.spend_budget(ALLOWANCE_CITATION_COST)?;
                 return self.cite_allowance(self.resolve_record(record));
@@ -213,6 +222,7 @@ impl<'a, C: Citations> Transition<'a, C> {
             | Operation::EndLog
             | Operation::ContinueLog(_)
             | Operation::Report(_)
+            | Operation::FaultReport(_)
             | Operation::SwitchPlan { .. }
             | Operation::CiteAllowance { .. } => {
                 unreachable!("post_operation handles these")

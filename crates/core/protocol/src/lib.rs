@@ -21,6 +21,7 @@ mod enrolments;
 mod entry_wire;
 mod epoch;
 mod extensions;
+mod fault_report;
 mod genesis;
 mod key_change;
 mod ledger_keys;
@@ -84,6 +85,7 @@ pub use crypto::{Hash, LedgerKey, PublicKey, SecretKey, Signable, Signature, Sig
 pub use directory::{Directory, VerifyError, is_same_name};
 pub use epoch::{Epoch, RecordNumber};
 pub use extensions::{Extensions, MAX_EXTENSION_BYTES};
+pub use fault_report::{DatedFault, Fault, FaultCause, FaultReport, MAX_FAULT_REPORT_BYTES, ObservedFault, VendorCode};
 pub use genesis::{ChargerInfo, DriverHabits, Genesis, Opening, OpeningMember, Openings, Roster};
 pub use key_change::{KeyChange, KeyChanges};
 pub use ledger_keys::{KeyId, LedgerKeys};

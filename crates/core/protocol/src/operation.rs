@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChannelLink, ChargerId, ChargerReport, Claim, DriverId, Epoch, KeyId, LedgerFormat, RecordNumber, Signable, Signed,
+    ChannelLink, ChargerId, ChargerReport, Claim, DriverId, Epoch, FaultReport, KeyId, LedgerFormat, RecordNumber,
+    Signable, Signed,
 };
 
 /// The most bytes of operations in one entry, and also the most bytes of authorizations.
@@ -138,6 +139,7 @@ pub enum Operation {
     ContinueLog(Box<Claim>),
     /// States the rate of this entry's payment, and of the later ones in its block. All amounts in a log are credit.
     SelectRate(crate::RateSelection),
+    FaultReport(Box<FaultReport>),
 }
 
 impl Operation {

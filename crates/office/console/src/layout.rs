@@ -15,6 +15,7 @@ const NAVIGATION: [(&str, &[(&str, &str)]); 6] = [
         "Chargers",
         &[
             ("/chargers", "All chargers"),
+            ("/service", "Service list"),
             ("/network", "Map and finality"),
             ("/proofs", "Proofs"),
             ("/allowances", "Allowances"),

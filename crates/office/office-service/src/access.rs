@@ -19,6 +19,7 @@ impl Action {
                     | Self::ListFleet(_)
                     | Self::ListMemberCredit(_)
                     | Self::ListRoads(_)
+                    | Self::ListServiceItems(_)
                     | Self::ListOutages(_)
                     | Self::ListValidators(_)
                     | Self::ListPendingSessions(_)

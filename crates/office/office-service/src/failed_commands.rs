@@ -5,7 +5,6 @@ use std::path::Path;
 use anyhow::ensure;
 use cowbridge_office::OfficeError;
 use cowbridge_treasury::TreasuryError;
-use nix::sys::statvfs::statvfs;
 use nix::unistd::geteuid;
 
 use crate::{Bookkeeper, ErrorKind, OfficeDirectory, ServiceError};
@@ -23,9 +22,9 @@ pub(crate) fn require_free_space(directory: &OfficeDirectory, books: &Bookkeeper
 
 fn check_free_space(path: &Path, min_free_bytes: u64, advice: &str) -> anyhow::Result<()> {
     // The transaction reports an unreachable disk. Some network file systems report no size.
-    let Some(status) = statvfs(path).ok().filter(|status| status.blocks() > 0) else { return Ok(()) };
-    let block_count = if geteuid().is_root() { status.blocks_free() } else { status.blocks_available() };
-    let (free_bytes, path) = (block_count.saturating_mul(status.fragment_size()), path.display());
+    let Some(status) = fs4::statvfs(path).ok().filter(|status| status.total_space() > 0) else { return Ok(()) };
+    let free_bytes = if geteuid().is_root() { status.free_space() } else { status.available_space() };
+    let path = path.display();
     let message = format!(
         "nothing was changed: the disk of {path} is full (free_bytes={free_bytes} < {min_free_bytes}); {advice}"
     );

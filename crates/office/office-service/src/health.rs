@@ -102,7 +102,10 @@ fn is_same_alarm(first: &Alarm, second: &Alarm) -> bool {
 
 /// Logs each alarm once when it begins, and once when it ends.
 fn log_alarm_changes(old_alarms: &[Alarm], new_alarms: &[Alarm]) {
-    let is_absent = |alarm, alarms: &[Alarm]| !alarms.iter().any(|other| is_same_alarm(alarm, other));
+    // Both lists are sorted.
+    let is_absent = |alarm: &Alarm, alarms: &[Alarm]| {
+        alarms.binary_search_by_key(&(alarm.kind, &alarm.subject), |other| (other.kind, &other.subject)).is_err()
+    };
     for alarm in new_alarms.iter().filter(|&alarm| is_absent(alarm, old_alarms)) {
         tracing::error!(kind = %alarm.kind, subject = alarm.subject, description = alarm.message, "alarm raised");
     }

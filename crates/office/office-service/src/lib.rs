@@ -63,6 +63,8 @@ mod restore_sources;
 pub mod retirement;
 pub mod roads;
 mod service;
+pub mod service_export;
+pub mod service_list;
 pub mod staff;
 mod trip_needs;
 pub mod validators;

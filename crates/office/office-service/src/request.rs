@@ -217,6 +217,7 @@ define_actions! {
     Command fleet::ActivateFormat,
     Command fleet::ListFleet,
     Command health::GetHealth,
+    Command service_list::ListServiceItems,
 
     Command imports::ImportChargers,
     Command imports::ImportMembers,

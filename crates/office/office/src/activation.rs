@@ -2,6 +2,7 @@
 
 use cowbridge_protocol::{ChargerId, ChargerReport, LedgerFormat, PublicRecord};
 
+use crate::outage_detection::find_last_activity_time;
 use crate::{Office, OfficeError, PendingLogs};
 
 /// Reads what chargers have reported.
@@ -24,6 +25,19 @@ impl<'a> Fleet<'a> {
             || directory.list_charger_logs(charger).filter_map(find_report).max_by_key(|it| it.minute);
         let dated = find_report(directory.find_current_log(charger)).or_else(find_earlier_report)?;
         Some((dated.report, directory.get_roster().start_time + 60 * i64::from(dated.minute)))
+    }
+
+    /// Returns when the charger last showed that it runs, by the office's clock, which shows `time`.
+    pub fn find_update_time(self, charger: ChargerId, time: i64) -> Option<i64> {
+        find_last_activity_time(self.office, charger, &[], time)
+    }
+
+    /// Returns when the charger's key left the office, if it has. An issue without a record counts from the founding.
+    pub fn find_issue_time(self, charger: ChargerId) -> Option<i64> {
+        let start_time = self.office.node.get_replica().get_directory().get_roster().start_time;
+        let issue_time =
+            self.office.registry.key_issue_times.get(&charger).map_or(start_time, |&it| it.max(start_time));
+        (!PendingLogs::new(self.office).is_unissued(charger)).then_some(issue_time)
     }
 
     /// Returns the issued chargers in good standing that have not reported that they read `format`. A stolen one is

@@ -8,8 +8,8 @@ use cowbridge_scenario::DAY_S;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockCause, BlockedLog, BlockedLogs, Fleet, Office, PendingLogs, Roads, ValidatorSets, ValidatorStatuses,
-    ValleyValidators,
+    BlockCause, BlockedLog, BlockedLogs, ConnectorFaults, Fleet, Office, PendingLogs, Roads, ValidatorSets,
+    ValidatorStatuses, ValleyValidators,
 };
 
 /// Most urgent first.
@@ -36,6 +36,7 @@ pub enum AlarmKind {
     DoubtfulHandover,
     MisdatedSales,
     RetirementDelayed,
+    ChargerFault,
     ChargerDiskLow,
     ChargerBacklog,
     NoMirror,
@@ -56,6 +57,7 @@ impl AlarmKind {
                 | Self::DoubtfulHandover
                 | Self::MisdatedSales
                 | Self::RetirementDelayed
+                | Self::ChargerFault
                 | Self::ChargerDiskLow
                 | Self::ChargerBacklog
                 | Self::NoMirror
@@ -239,8 +241,10 @@ impl<'a> AlarmMonitor<'a> {
             alarms.extend(list_replacement_alarms(&row));
             alarms.extend(find_tolerance_alarm(&row, PendingLogs::new(self.office).has_started_log(&row.valley)));
         }
-        alarms
-            .extend(self.office.list_chargers_in_good_standing().flat_map(|charger| self.list_charger_alarms(charger)));
+        for charger in self.office.list_chargers_in_good_standing() {
+            alarms.extend(ConnectorFaults::new(self.office).find_alarm(charger, time));
+            alarms.extend(self.list_charger_alarms(charger));
+        }
         alarms
     }
 
@@ -326,18 +330,10 @@ impl<'a> AlarmMonitor<'a> {
         })
     }
 
-    /// Returns `None` if no charger's key has left the office. An issue without a record counts from the founding.
+    /// Returns `None` if no charger's key has left the office.
     fn find_first_issue_time(self) -> Option<i64> {
-        let start_time = self.office.node.get_replica().get_directory().get_roster().start_time;
-        let issued = self
-            .office
-            .list_chargers_in_good_standing()
-            .filter(|&charger| !PendingLogs::new(self.office).is_unissued(charger));
-        issued
-            .map(|charger| {
-                self.office.registry.key_issue_times.get(&charger).map_or(start_time, |&it| it.max(start_time))
-            })
-            .min()
+        let fleet = Fleet::new(self.office);
+        self.office.list_chargers_in_good_standing().filter_map(|charger| fleet.find_issue_time(charger)).min()
     }
 
     fn list_charger_alarms(self, charger: ChargerId) -> Vec<Alarm> {

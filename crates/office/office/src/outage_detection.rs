@@ -48,7 +48,12 @@ fn find_entry_time(office: &Office, charger: ChargerId, time: i64) -> Option<i64
 }
 
 /// Returns when the charger last showed that it runs, or was last declared unavailable. `None` if it has signed nothing.
-fn find_last_activity_time(office: &Office, charger: ChargerId, outages: &[Outage], time: i64) -> Option<i64> {
+pub(crate) fn find_last_activity_time(
+    office: &Office,
+    charger: ChargerId,
+    outages: &[Outage],
+    time: i64,
+) -> Option<i64> {
     let activity = office.node.get_charger_activities().get(&charger).filter(|activity| activity.has_signed())?;
     let start_time = office.node.get_replica().get_directory().get_roster().start_time;
     let statement_time = activity.statement_minute.map(|minute| start_time + 60 * i64::from(minute));

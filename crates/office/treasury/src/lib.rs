@@ -76,6 +76,7 @@ pub use reports::overview::{AffectedDriver, Backlog, ChargerDetails, OpenItems, 
 pub use reports::recent_sales::{RecentSales, RecentSession, SessionStart};
 pub use reports::reconciliation::{Caveat, Discrepancy, Reconciler, Reconciliation, Totals};
 pub use reports::search::{PaymentMatch, SearchPattern, Searcher, trim_punctuation};
+pub use reports::sites::{SiteRow, list_sites};
 pub use reports::statement::{CreditBalance, GrantRow, PaymentRow, SessionRow, Statement, Statements, VatLine};
 
 pub type Result<T> = std::result::Result<T, TreasuryError>;

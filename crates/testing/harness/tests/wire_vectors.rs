@@ -223,10 +223,14 @@ fn build_vectors() -> Vec<Value> {
     );
     let selection = Entry { elapsed_minutes: 0, operations: vec![Operation::SelectKey(id)] };
     vectors.add_vector("entry that selects that key", &selection, selection.encode(LedgerFormat::VERSION_3));
+    let vendor_code = VendorCode::new("RCD-30mA");
+    let fault = Fault { connector: 2, cause: FaultCause::GroundFailure, is_out_of_service: true, vendor_code };
+    let faults = FaultReport::new(vec![DatedFault { fault, start_minute: 1_440 }]);
     let head = cowbridge_protocol::Claim { length: 70, hash: [7; 32] };
     for (name, operation, format) in [
         ("terminal entry", Operation::EndLog, LedgerFormat::VERSION_3),
         ("first entry of a successor log", Operation::ContinueLog(head.into()), LedgerFormat::BASE),
+        ("fault report", Operation::FaultReport(faults.into()), LedgerFormat::VERSION_3),
     ] {
         let entry = Entry { elapsed_minutes: 0, operations: vec![operation] };
         vectors.add_vector(name, &entry, entry.encode(format));

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use cowbridge_stations::{CentralSystem, Checkpoint, Close, Config, Flag, OpenSession, State, Time, Version};
+use cowbridge_stations::{
+    CentralSystem, Checkpoint, Close, Config, Flag, MaintenanceResult, OpenSession, State, Time, Version,
+};
 use cowbridge_storage::MemoryDisk;
 use serde_json::{Value, json};
 
@@ -22,6 +24,7 @@ pub struct Harness {
     pub version: Version,
     pub open_sessions: Vec<OpenSession>,
     pub closes: Vec<Close>,
+    pub maintenance_results: Vec<MaintenanceResult>,
     pub is_ledger_failing: bool,
     pub rejects_call: fn(&str, &Value) -> bool,
     pub ignores_call: fn(&str, &Value) -> bool,
@@ -60,6 +63,7 @@ impl Harness {
             version,
             open_sessions: Vec::new(),
             closes: Vec::new(),
+            maintenance_results: Vec::new(),
             is_ledger_failing: false,
             rejects_call: |_, _| false,
             transaction_id: json!("first"),
@@ -270,6 +274,7 @@ impl Harness {
                 self.open_sessions.retain(|session| session.sequence != close.sequence);
                 self.closes.push(close);
             }
+            self.maintenance_results.extend(output.maintenance_result);
             if output.frames.is_empty() {
                 return result;
             }

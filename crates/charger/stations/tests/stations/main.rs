@@ -5,6 +5,7 @@ mod config;
 mod connectors;
 mod correct_meter;
 mod delays;
+mod faults;
 mod framing;
 mod harness;
 mod idle_samples;

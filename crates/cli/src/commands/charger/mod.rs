@@ -5,6 +5,7 @@ mod export;
 mod import;
 mod install;
 mod labels;
+mod maintenance;
 mod run;
 #[cfg(feature = "testbed")]
 mod simulate_stations;
@@ -38,6 +39,8 @@ enum ConfiguredCommand {
     Run(run::Arguments),
     /// Show whether it sells and votes, how far behind it is, and its stations
     Status(status::Arguments),
+    #[command(flatten)]
+    Maintenance(maintenance::Command),
     /// Write the final ledger as CSV, or the whole history for `charger import`
     Export(export::Arguments),
     /// Verify and add the history from `charger export --bundle`. Stop the charger first
@@ -61,6 +64,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match command {
         ConfiguredCommand::Run(arguments) => run::run_command(&config, arguments),
         ConfiguredCommand::Status(arguments) => status::run_command(&config, arguments),
+        ConfiguredCommand::Maintenance(command) => maintenance::run_command(&config, command),
         ConfiguredCommand::Export(arguments) => export::run_command(&config, arguments),
         ConfiguredCommand::Import(arguments) => import::run_command(&config, arguments),
         ConfiguredCommand::ConfirmMove => confirm_move::run_command(&config),

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use cowbridge_charger_service::{ChargerConfig, ChargerStatus, query_live_state};
 use cowbridge_node::ValleyStatus;
+use cowbridge_office::{describe_fault, get_remedy};
 use indicatif::DecimalBytes;
 use serde_json::json;
 
@@ -138,6 +139,10 @@ fn print_stations(status: &ChargerStatus) {
         println!("Station:    {} is {link}", station.id);
         for connector in &station.connectors {
             println!("            connector {}: {:?}", connector.number, connector.state);
+            for observed in status.faults.iter().filter(|observed| observed.fault.connector == connector.number) {
+                let (fault, minutes) = (&observed.fault, observed.duration_s / 60);
+                println!("              {} (for {minutes} min). {}", describe_fault(fault), get_remedy(fault.cause));
+            }
         }
         if let Some(error_s) = station.clock_error_s {
             println!("            clock error: {error_s:+} s");

@@ -1,15 +1,16 @@
 //! `cowbridge office fleet` and `activate-format`.
 
 use cowbridge_office_service::fleet::{ActivateFormat, FleetReport, FleetRow, ListFleet};
+use serde_json::json;
 
-use super::Client;
 use super::output::{Output, Table};
+use super::{Client, service_list};
 use crate::units::{format_clock_offset, format_time};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List each charger's release, clock, station faults, backlog and free disk space, and those that hold up an activation
-    Fleet,
+    /// List what needs a technician, worst first. Then list each charger's release and last report
+    Fleet(service_list::Arguments),
     /// Let chargers write the newest ledger format, once all of them read it. This cannot be undone
     ActivateFormat {
         /// Do not wait for the remaining chargers. Until upgraded, they sell, but may follow no other log
@@ -20,7 +21,11 @@ pub enum Command {
 
 pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
     Ok(match command {
-        Command::Fleet => {
+        Command::Fleet(arguments) => {
+            let (items, service_text) = service_list::export_service_list(client, &arguments)?;
+            if arguments.service_list {
+                return Ok(Output::new(&json!({"service_list": items}), service_text));
+            }
             let report = client.call(ListFleet)?;
             let columns = &[
                 "Charger",
@@ -36,7 +41,10 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
                 format!("\n{}", status.format_progress(&format_time(status.change_time)))
             });
             let table = Table { columns, rows: report.chargers.iter().map(format_row).collect() };
-            Output::new(&report, format!("{}\n{}{key_text}", table.format_text(), format_activation(&report)))
+            let text = format!("{service_text}\n\n{}\n{}{key_text}", table.format_text(), format_activation(&report));
+            let mut output = Output::new(&report, text);
+            output.json["service_list"] = json!(items);
+            output
         }
         Command::ActivateFormat { force } => {
             let report = client.call(ActivateFormat { is_forced: force })?;

@@ -26,6 +26,7 @@ mod replace_charger;
 mod report;
 mod roads;
 mod serve;
+mod service_list;
 mod staff;
 mod validators;
 

@@ -25,6 +25,11 @@ impl Node {
         self.reporting.current = Some(report);
     }
 
+    /// Lets the next entry carry a changed report, so that it agrees with a fault report in that entry.
+    pub fn end_report_interval(&mut self) {
+        self.reporting.last_write_time = None;
+    }
+
     fn find_due_report(&self, time: i64) -> Option<ChargerReport> {
         let (current, state) = (self.reporting.current?, self.get_own_state().ok()?);
         let min_budget = match state.get_last_report().map(|dated| dated.report) {

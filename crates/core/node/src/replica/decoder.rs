@@ -160,6 +160,7 @@ impl Decoder {
                     declarations.format_3_start = declarations.format_3_start.or(NonZeroU32::new(*length));
                 }
                 Operation::SelectKey(id) => declarations.key_selections.push((id, *length)),
+                Operation::FaultReport(ref report) => declarations.faults = Some(report.clone()),
                 Operation::Report(report) => declarations.last_report = Some(DatedReport { report, minute: *minute }),
                 Operation::SwitchPlan { record } => {
                     self.plan_switches.push(PlanSwitch { plan: PlanId::Published(record), length: *length });

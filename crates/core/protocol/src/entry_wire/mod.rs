@@ -8,11 +8,11 @@ mod format_2;
 pub(crate) mod format_3;
 
 use self::fields::{Context, ENERGY_UNITS_WH, Energy, FieldReader, FieldWriter, Flag, Kind, Number};
-use crate::codec::require_range;
+use crate::codec::{encode, require_range};
 use crate::{
-    ChargerId, ChargerReport, Claim, DecodeError, DriverId, Entry, Epoch, KeyId, LedgerFormat, MAX_AMOUNT_WH,
-    OPENED_ACCOUNT, Operation, RateId, RateSelection, RecordNumber, Resources, Signature, Signed, SoftwareVersion,
-    TransferOrder,
+    ChargerId, ChargerReport, Claim, DecodeError, DriverId, Entry, Epoch, FaultReport, KeyId, LedgerFormat,
+    MAX_AMOUNT_WH, OPENED_ACCOUNT, Operation, RateId, RateSelection, RecordNumber, Resources, Signature, Signed,
+    SoftwareVersion, TransferOrder,
 };
 
 struct EntryWriter<W> {
@@ -218,6 +218,12 @@ impl<W: FieldWriter> EntryWriter<W> {
                 self.fields.write_number(Number::Sequence, head.length);
                 self.write_bytes(&head.hash);
             }
+            Operation::FaultReport(ref report) => {
+                let bytes = encode(report);
+                self.write_kind(Kind::FaultReport);
+                self.write_bytes(&[bytes.len().try_into().expect("FaultReport::new bounds the length")]);
+                self.write_bytes(&bytes);
+            }
             Operation::Report(ref report) => self.write_report(report),
             Operation::ExpiringRequest(ref order) => self.write_order(Kind::ExpiringRequest, order),
             Operation::TransferRequest(ref order) => {
@@ -328,6 +334,13 @@ impl<'a, R: FieldReader<'a>> EntryReader<R> {
         })
     }
 
+    #[cold]
+    fn read_fault_report(&mut self) -> Result<FaultReport, DecodeError> {
+        let [length] = self.read_array()?;
+        let bytes: Result<Vec<u8>, _> = (0..length).map(|_| self.read_array().map(|[byte]| byte)).collect();
+        FaultReport::decode(&bytes?)
+    }
+
     fn read_order(&mut self) -> Result<TransferOrder, DecodeError> {
         Ok(TransferOrder {
             driver: DriverId(self.fields.read_number(Number::Driver)?),
@@ -419,6 +432,7 @@ impl<'a, R: FieldReader<'a>> EntryReader<R> {
             Kind::SelectEpoch => Operation::SelectEpoch(self.read_epoch()?),
             Kind::SelectRate => Operation::SelectRate(self.read_rate_selection()?),
             Kind::SwitchPlan => Operation::SwitchPlan { record: self.read_record()? },
+            Kind::FaultReport => Operation::FaultReport(self.read_fault_report()?.into()),
             Kind::Report => Operation::Report(self.read_report(false)?),
             Kind::ExtendedReport => Operation::Report(self.read_report(true)?),
             Kind::ExpiringRequest => Operation::ExpiringRequest(self.read_order()?),

@@ -1,15 +1,13 @@
 //! Why a charger needs attention.
 
+use cowbridge_office_service::service_list::MAX_SILENCE_S;
 use cowbridge_protocol::Resources;
-use cowbridge_treasury::{ChargerRow, DAY_S, Standing};
+use cowbridge_treasury::{ChargerRow, Standing};
 use maud::{Markup, html};
 
 use crate::format::{format_age, format_count, format_date, format_duration, format_number};
 use crate::view::View;
 use crate::widgets::{Severity, render_badge, render_cells, render_charger_link, render_table};
-
-/// Updates from a remote charger normally take up to three days.
-const MAX_SILENCE_S: i64 = 7 * DAY_S;
 
 /// Most urgent first.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
@@ -158,6 +156,7 @@ pub fn render_charger_table<'a>(
 
 #[cfg(test)]
 mod tests {
+    use cowbridge_treasury::DAY_S;
     use serde_json::{from_value, json};
 
     use super::*;

@@ -98,6 +98,7 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
                 "Entries not final" => format_number(charger.held_length - charger.final_length),
             })
         }
+        (super::service::render_charger_problems(view, &charger.name)?)
         (render_outages(view, Some(&charger.name))?)
         @if !details.former_tenures.is_empty() {
             section #tenures { h2 { "Former hosts" } (render_tenures(view, &details)) }

@@ -13,6 +13,7 @@ mod policies;
 pub mod receipt;
 mod restore;
 mod search;
+mod service;
 mod today;
 
 use axum::response::Response;
@@ -40,6 +41,7 @@ pub const PAGES: &[Route<Page>] = &[
     ("/prices", books::render_prices),
     ("/proofs", chargers::render_proofs),
     ("/search", search::render_search),
+    ("/service", service::render_service_list),
     ("/settings", office::render_settings),
     ("/staff", office::render_staff),
     ("/statements", books::render_statement_list),
@@ -51,5 +53,7 @@ pub const PAGES: &[Route<Page>] = &[
 pub const DOCUMENTS: &[Route<Response>] = &[
     ("/books/journal", books::download_journal),
     ("/payouts/file", bank::download_payment_file),
+    ("/service/csv", service::download_csv),
+    ("/service/gpx", service::download_gpx),
     ("/statements/print", books::print_statements),
 ];

@@ -184,6 +184,7 @@ impl TaskList<'_> {
                 | AlarmKind::ChargerDiskLow
                 | AlarmKind::ChargerBacklog => continue,
                 AlarmKind::NoUpdates | AlarmKind::FinalityStalled | AlarmKind::RoadClosed => "/network",
+                AlarmKind::ChargerFault => "/service",
                 AlarmKind::LogBlocked => "/validators",
                 AlarmKind::RetirementDelayed => "/proofs",
                 AlarmKind::PaidTwice => "/payouts",

@@ -203,6 +203,7 @@ impl Bookkeeper {
                 operation,
                 Operation::SwitchPlan { .. }
                     | Operation::Report(_)
+                    | Operation::FaultReport(_)
                     | Operation::ContinueLog(_)
                     | Operation::SelectEpoch(_)
                     | Operation::SelectFormat

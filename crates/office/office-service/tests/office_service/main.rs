@@ -41,6 +41,7 @@ mod restored_files;
 mod retirements;
 mod reused_references;
 mod roads;
+mod service_list;
 mod simulated_bank;
 mod snapshots;
 mod status_reports;

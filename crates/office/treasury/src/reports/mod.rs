@@ -9,4 +9,5 @@ pub(crate) mod overview;
 pub(crate) mod recent_sales;
 pub(crate) mod reconciliation;
 pub(crate) mod search;
+pub(crate) mod sites;
 pub(crate) mod statement;

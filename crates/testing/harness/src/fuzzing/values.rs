@@ -2,7 +2,10 @@
 
 use arbitrary::{Result, Unstructured};
 use cowbridge_fba::QuorumSet;
-use cowbridge_protocol::{ChargerId, DriverId, MAX_AMOUNT_WH, Operation, RateId, RateSelection, TransferOrder};
+use cowbridge_protocol::{
+    ChargerId, DatedFault, DriverId, Fault, FaultCause, FaultReport, MAX_AMOUNT_WH, Operation, RateId, RateSelection,
+    TransferOrder, VendorCode,
+};
 
 use crate::{Founding, OPENING_WH};
 
@@ -68,6 +71,11 @@ pub fn generate_operation(input: &mut Unstructured) -> Result<Operation> {
             RateSelection::Cited(RateId { record: account.into(), index: number }),
             RateSelection::Repeated { citation_index: account / 2, index: number },
         ])?),
+        9 if input.ratio(1, 4)? => {
+            let (cause, vendor_code) = (FaultCause::GroundFailure, VendorCode::new(input.arbitrary()?));
+            let fault = Fault { connector: account as u16, cause, is_out_of_service: input.arbitrary()?, vendor_code };
+            Operation::FaultReport(FaultReport::new(vec![DatedFault { fault, start_minute: number }]).into())
+        }
         9 => Operation::SelectFormat,
         10 => Operation::RelativeDeposit { account, distance: number as i32 },
         _ if input.arbitrary()? => Operation::ExpiringRequest(generate_order(input)?),

@@ -20,6 +20,7 @@ mod download_order;
 mod durability;
 mod echo_rule;
 mod entries;
+mod fault_reports;
 mod first_plans;
 mod format_activation;
 mod founding_echo_rule;
