@@ -22,8 +22,8 @@ pub struct LogPosition {
     /// A charger takes no more entries of this log: it is convicted, far ahead of its votes, or about to start from a
     /// snapshot. It still takes authorizations.
     pub is_closed: bool,
-    /// At a phone: the charger has not told its position, because the window has no room for the valley. The other fields
-    /// repeat the phone's tip, and `is_closed` is set.
+    /// The peer has not told its position, because the window has no room for the valley. The other fields repeat the own
+    /// tip, so that nothing is planned. At a phone `is_closed` is set too.
     pub is_skipped: bool,
     /// A charger votes on this log, or relays it to those that do.
     pub requests_authorizations: bool,

@@ -117,7 +117,7 @@ pub struct Summary {
     /// Likewise, from a charger: one log of each valley that it applies or follows, nearest first. Of the others it
     /// requests the certificates, and entries only with spare bytes. With `None` it follows all.
     pub followed_logs: Option<Vec<ChargerId>>,
-    /// Of a charger, after an exchange of digests: what the two summaries list on the wire. With `None` they list all.
+    /// After an exchange of digests: what the two summaries list on the wire. With `None` they list all.
     pub listing: Option<Listing>,
     pub extensions: Extensions,
 }
@@ -285,7 +285,7 @@ impl Summary {
             checkpoints: None,
             snapshot_requests: Vec::new(),
             followed_logs: None,
-            listing: None,
+            listing: listing.cloned(),
         })
     }
 }

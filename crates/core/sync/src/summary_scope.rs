@@ -28,7 +28,9 @@ pub struct Listing {
     pub logs: LogSet,
     /// Known only to the phone.
     pub signers: ChargerSet,
-    /// Known only to the charger: the logs of the skipped valleys of which the phone holds nothing.
+    /// Known only to the charger: the logs of the skipped valleys.
+    pub skipped_logs: LogSet,
+    /// Those of `skipped_logs` in whose valleys the phone holds nothing. The download may include them.
     pub absent_logs: LogSet,
 }
 
@@ -44,6 +46,7 @@ impl Listing {
     /// Returns a phone's position of each log of the `charger`, given those of [`Self::logs`].
     pub(crate) fn expand_phone_logs(&self, listed: Vec<LogPosition>, charger: &Summary) -> Vec<LogPosition> {
         let mut positions = Vec::from_iter(charger.logs.iter().map(|position| position.assume_tip()));
+        self.skipped_logs.list_logs().iter().for_each(|&log| positions[log].is_skipped = true);
         self.absent_logs.list_logs().iter().for_each(|&log| positions[log] = LogPosition::default());
         let listed = listed.into_iter().chain(std::iter::repeat(LogPosition::default()));
         self.logs.list_logs().iter().zip(listed).for_each(|(&log, position)| positions[log] = position);

@@ -1,39 +1,49 @@
 //! Keeps the relay cache across restarts of the app.
 //!
-//! A small register holds what a sale needs. The bulk lies in *partitions*: append-only files of checksummed frames,
+//! A few small files hold what a sale needs, and each is written when it changes. The bulk lies in *partitions*: append-only files of checksummed frames,
 //! one frame per save, each with the changes since the frame before. A partition is rewritten when half of it is
 //! obsolete, and loaded only when gossip needs it. Damage loses at most the rest of one partition.
 
 mod chain_changes;
+mod interest_changes;
 mod partition;
+mod public_records;
 mod version_1;
 mod version_2;
+mod visit_changes;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cowbridge_protocol::{Record, RecordNumber, SegmentReader, SegmentWriter};
+use cowbridge_protocol::{Record, Segment, SegmentReader, SegmentWriter};
 use cowbridge_storage::frames::{encode_frame, read_frames};
 use cowbridge_storage::{StorageError, load_value, save_value};
-use cowbridge_sync::{RequestedHead, Salt, StatementPosition};
+use cowbridge_sync::{RequestedHead, StatementPosition};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use self::partition::{Baseline, PARTITION_COUNT, Partition};
+use self::public_records::PublicRecordFiles;
 use crate::evidence_cache::EvidenceCache;
 use crate::visits::Visits;
 use crate::{Phone, PhoneError, Region};
 
 const RELAY_VERSION: u16 = 3;
 const RELAY_FILE: &str = "relay";
-/// A second copy of the public records. Without an enrolment the wallet takes its credit at that charger for stranded,
-/// so they must outlive the cache.
-const PUBLIC_RECORDS_FILE: &str = "public-records";
-const PUBLIC_RECORDS_VERSION: u16 = 1;
+const EVIDENCE_VERSION: u16 = 1;
+/// The evidence, and the branches that chargers have requested.
+const EVIDENCE_FILE: &str = "carried-evidence";
 /// Fewer obsolete bytes are not worth a rewrite.
 const MIN_COMPACTION_BYTES: usize = 32 * 1_024;
 
 #[derive(Deserialize, Serialize)]
 struct RelayRegister {
+    time: i64,
+    requested_heads: Vec<RequestedHead>,
+}
+
+/// What the registers of versions 1 and 2 have in common.
+struct OldRegister {
     time: i64,
     public_records: Vec<Arc<Record>>,
     branches: ByteBuf,
@@ -49,12 +59,9 @@ pub(crate) struct RelayStore {
     file_sizes: Vec<Option<usize>>,
     baseline: Baseline,
     save_time: i64,
-    /// The records in [`PUBLIC_RECORDS_FILE`].
-    public_record_numbers: Vec<RecordNumber>,
-}
-
-fn list_record_numbers(records: &[Arc<Record>]) -> Vec<RecordNumber> {
-    records.iter().map(|record| record.value.number).collect()
+    public_records: PublicRecordFiles,
+    /// The contents of [`EVIDENCE_FILE`].
+    saved_evidence: (EvidenceCache, VecDeque<Segment>),
 }
 
 /// Other phones and chargers bring the content of a damaged file again.
@@ -73,7 +80,10 @@ impl Phone {
     /// Writes what the relay cache has gained and lost. Call it after a contact, or before the app is suspended.
     pub fn save_relay(&mut self, time: i64) -> Result<(), PhoneError> {
         self.finish_loading_relay()?;
-        self.save_register(time)?;
+        self.relay.store.save_time = time;
+        self.save_public_records()?;
+        self.save_evidence()?;
+        self.save_register()?;
         // The partitions fill at the same rate. Without a limit, one contact would rewrite them all.
         let mut remaining_compaction_count = 4;
         for index in 0..PARTITION_COUNT {
@@ -94,32 +104,31 @@ impl Phone {
 
     /// Makes the public records durable, without loading the partitions.
     pub(crate) fn save_public_records(&mut self) -> Result<(), StorageError> {
-        self.save_register(self.relay.store.save_time)
+        self.relay.store.public_records.save_records(&self.region.directory, &mut *self.disk)
     }
 
-    fn save_register(&mut self, time: i64) -> Result<(), StorageError> {
-        let relay = &mut self.relay;
-        relay.store.save_time = time;
-        let register = RelayRegister {
-            time,
-            public_records: self.region.directory.list_public_records().cloned().collect(),
-            branches: SegmentWriter::encode_all(&relay.branches).into(),
-            requested_heads: relay.requested_heads.clone(),
-            interest: relay.statements.summarize(time, &Salt::default()),
-            evidence: relay.evidence.clone(),
-            visits: relay.visits.clone(),
-        };
-        let numbers = list_record_numbers(&register.public_records);
-        if numbers != relay.store.public_record_numbers {
-            save_value(&mut *self.disk, PUBLIC_RECORDS_FILE, PUBLIC_RECORDS_VERSION, &register.public_records)?;
-            relay.store.public_record_numbers = numbers;
+    /// It must follow the public records and the evidence, of which the register of an earlier version may be the only copy.
+    fn save_register(&mut self) -> Result<(), StorageError> {
+        let (time, requested_heads) = (self.relay.store.save_time, self.relay.requested_heads.clone());
+        save_value(&mut *self.disk, RELAY_FILE, RELAY_VERSION, &RelayRegister { time, requested_heads })
+    }
+
+    fn save_evidence(&mut self) -> Result<(), StorageError> {
+        let (relay, disk) = (&mut self.relay, &mut *self.disk);
+        if relay.store.saved_evidence.0 != relay.evidence || relay.store.saved_evidence.1 != relay.branches {
+            let branches = ByteBuf::from(SegmentWriter::encode_all(&relay.branches));
+            save_value(disk, EVIDENCE_FILE, EVIDENCE_VERSION, &(&relay.evidence, branches))?;
+            relay.store.saved_evidence = (relay.evidence.clone(), relay.branches.clone());
         }
-        save_value(&mut *self.disk, RELAY_FILE, RELAY_VERSION, &register)
+        Ok(())
     }
 
     /// Returns whether it has rewritten the partition.
     fn save_partition(&mut self, index: usize, may_compact: bool) -> Result<bool, StorageError> {
         let partition = Partition::from_index(index);
+        if self.relay.store.file_sizes[index].is_some() && partition.is_saved(&self.relay) {
+            return Ok(false);
+        }
         let needs_compaction = |size| may_compact && size > 2 * partition.measure(&self.relay) + MIN_COMPACTION_BYTES;
         let kept_size = self.relay.store.file_sizes[index].filter(|&size| !needs_compaction(size));
         // After a failed write the baseline is ahead of the file, so the next save must rewrite it.
@@ -139,15 +148,21 @@ impl Phone {
 
     /// Loads the register. The partitions follow on demand.
     pub(crate) fn load_relay(&mut self) -> Result<(), PhoneError> {
-        let records = load_value::<Vec<Arc<Record>>>(&*self.disk, PUBLIC_RECORDS_FILE, PUBLIC_RECORDS_VERSION);
-        ignore_damage(records.map(Option::unwrap_or_default).map(|records| {
-            self.relay.store.public_record_numbers = list_record_numbers(&records);
-            self.apply_public_records(&records);
+        let records = self.relay.store.public_records.load_records(&*self.disk)?;
+        self.apply_public_records(&records);
+        let stored = load_value::<(EvidenceCache, ByteBuf)>(&*self.disk, EVIDENCE_FILE, EVIDENCE_VERSION);
+        ignore_damage(stored.map(Option::unwrap_or_default).map(|(evidence, branches)| {
+            self.apply_evidence(evidence, &branches);
+            self.relay.store.saved_evidence = (self.relay.evidence.clone(), self.relay.branches.clone());
         }))?;
         let result = match load_value(&*self.disk, RELAY_FILE, RELAY_VERSION) {
             Err(StorageError::UnsupportedVersion { found: 1, .. }) => self.load_relay_version_1(),
             Err(StorageError::UnsupportedVersion { found: 2, .. }) => self.load_relay_version_2(),
-            result => result.map(|register| register.into_iter().for_each(|register| self.apply_register(register))),
+            result => result.map(|register| {
+                if let Some(RelayRegister { time, requested_heads }) = register {
+                    (self.relay.store.save_time, self.relay.requested_heads) = (time, requested_heads);
+                }
+            }),
         };
         Ok(ignore_damage(result)?)
     }
@@ -159,15 +174,18 @@ impl Phone {
         }
     }
 
-    fn apply_register(&mut self, register: RelayRegister) {
-        if list_record_numbers(&register.public_records) != self.relay.store.public_record_numbers {
-            self.apply_public_records(&register.public_records);
-        }
-        let (reader, relay) = (SegmentReader::new(&self.region.directory), &mut self.relay);
-        relay.branches = reader.read_stored(&register.branches, |_, _| None).unwrap_or_default().into();
+    fn apply_evidence(&mut self, evidence: EvidenceCache, branches: &[u8]) {
+        let branches = SegmentReader::new(&self.region.directory).read_stored(branches, |_, _| None);
+        (self.relay.evidence, self.relay.branches) = (evidence, branches.unwrap_or_default().into());
+    }
+
+    fn apply_old_register(&mut self, register: OldRegister) {
+        self.apply_public_records(&register.public_records);
+        self.apply_evidence(register.evidence, &register.branches);
+        let relay = &mut self.relay;
         relay.statements.merge_interest(&register.interest, register.time);
         (relay.requested_heads, relay.store.save_time) = (register.requested_heads, register.time);
-        (relay.evidence, relay.visits) = (register.evidence, register.visits);
+        relay.visits = register.visits;
     }
 
     /// Returns the file that [`Self::load_relay_partition`] reads next, or `None` if the whole cache is loaded.

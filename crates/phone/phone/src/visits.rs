@@ -3,13 +3,14 @@
 mod known_lengths;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{ChargerId, RecordNumber};
 use cowbridge_sync::{RecordSet, Salt};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::known_lengths::KnownLengths;
+pub(crate) use self::known_lengths::{KnownLengths, LengthChanges};
 
 const MAX_VISIT_COUNT: usize = 8;
 const VISIT_WEIGHT: u32 = 256;
@@ -44,7 +45,8 @@ pub(crate) struct Visit {
     /// `None` for the office.
     pub charger: Option<ChargerId>,
     /// The length of each log there, after the upload.
-    pub lengths: KnownLengths,
+    #[serde(skip)]
+    pub lengths: Arc<KnownLengths>,
     pub records: EncodedRecordSet,
     /// Entries that it lacked although its quorum had accepted them.
     pub lag_entry_count: u32,
@@ -54,13 +56,23 @@ pub(crate) struct Visit {
     pub is_busy: bool,
 }
 
-#[derive(Clone, Default, Deserialize, Serialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Visits(pub Vec<Visit>);
 
 impl Visit {
     /// Returns `u32::MAX` for a log whose length the charger has not told, so that the phone fetches nothing of it for that.
     pub fn get_length(&self, log: ChargerId) -> u32 {
         self.lengths.find_length(log).unwrap_or(u32::MAX)
+    }
+
+    /// Estimates the size of the stored visit.
+    pub fn estimate_bytes(&self) -> usize {
+        2 * self.lengths.count_lengths() + self.records.0.len()
+    }
+
+    /// Returns whether the visit no longer tells what the charger lacks. Others have long since supplied a busy one.
+    fn is_obsolete(&self) -> bool {
+        self.is_busy && !self.is_recent()
     }
 
     /// Returns whether the visit is about ten contacts old at most, or the charger is a usual one.
@@ -98,7 +110,13 @@ impl Visits {
         let old_weight = self.0.extract_if(.., |visit| visit.charger == charger).next().map_or(0, |visit| visit.weight);
         self.0.sort_by_key(|visit| std::cmp::Reverse(visit.weight));
         self.0.truncate(MAX_VISIT_COUNT - 1);
-        let records = records.into();
+        // Only the weight of such a visit is read again.
+        for visit in self.0.iter_mut().filter(|visit| visit.is_obsolete() && visit.lag_entry_count == 0) {
+            if visit.lengths.count_lengths() > 0 {
+                (visit.lengths, visit.records) = (Arc::default(), RecordSet::new().into());
+            }
+        }
+        let (lengths, records) = (lengths.into(), records.into());
         self.0.push(Visit { charger, lengths, records, lag_entry_count, weight: old_weight + VISIT_WEIGHT, is_busy });
     }
 
@@ -106,10 +124,10 @@ impl Visits {
         self.0.last()
     }
 
-    /// Lists the visits that still tell what a charger lacks. Others have long since supplied a busy one, and a full cache
-    /// would fetch the same old entries for it after every eviction.
+    /// Lists the visits that still tell what a charger lacks. For the others, a full cache would fetch the same old entries
+    /// after every eviction.
     pub fn list_current(&self, current: Option<ChargerId>) -> impl Iterator<Item = &Visit> {
-        self.list_others(current).filter(|visit| !visit.is_busy || visit.is_recent())
+        self.list_others(current).filter(|visit| !visit.is_obsolete())
     }
 
     fn list_others(&self, current: Option<ChargerId>) -> impl Iterator<Item = &Visit> + Clone {

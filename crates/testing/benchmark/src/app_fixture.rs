@@ -38,7 +38,8 @@ impl Benchmark {
 
         fs::create_dir(directory)?;
         fs::write(directory.join("roster"), BackupFile::new(&phone).roster.encode_file())?;
-        let mut files = Vec::from(["wallet", "receipts", "closes", "relay"].map(String::from));
+        let mut files =
+            Vec::from(["wallet", "receipts", "closes", "relay", "public-log-0", "public-log-1"].map(String::from));
         let mut reopened = world.open_phone(disk, false)?;
         while let Some(file) = reopened.get_next_relay_file() {
             files.push(file);

@@ -194,7 +194,8 @@ impl<'a> ScopeSelector<'a> {
         let logs = LogSet::from_iter(logs.into_iter().filter(is_summarized));
         let absent = skipped.iter().filter(|&&valley| self.differences[usize::from(valley)].phone_entry_count == 0);
         let absent_logs = absent.flat_map(list_logs).filter(is_summarized).collect();
-        summary.listing = Some(Listing { logs: logs.clone(), absent_logs, ..Listing::default() });
+        let skipped_logs = skipped.iter().flat_map(list_logs).filter(is_summarized).collect();
+        summary.listing = Some(Listing { logs: logs.clone(), skipped_logs, absent_logs, ..Listing::default() });
 
         let statement_valleys = self.select_statement_valleys(summary);
         let mut assumed_checkpoints = Vec::new();

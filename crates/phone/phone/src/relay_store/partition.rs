@@ -10,16 +10,20 @@ use cowbridge_sync::{CheckpointCache, SignedKeyPage, measure_key_page};
 use serde_bytes::{ByteBuf, Bytes};
 
 use super::chain_changes::{ChangeWriter, apply_changes};
+use super::interest_changes::SavedInterest;
+use super::visit_changes;
 use crate::Phone;
 use crate::record_cache::measure_record;
 use crate::relay::Relay;
 use crate::release_demand::ReleaseDemand;
 use crate::snapshot_cache::SnapshotDemand;
+use crate::visits::{Visit, Visits};
 
 /// One partition of a full cache takes a slow phone about 0.1 s to load, which a payment may have to wait for.
 const SEGMENT_PARTITION_COUNT: usize = 32;
 const RELEASE_PARTITION_COUNT: usize = 8;
-const FIRST_RELEASE_PARTITION: usize = SEGMENT_PARTITION_COUNT + 4;
+const FIRST_SEGMENT_PARTITION: usize = 6;
+const FIRST_RELEASE_PARTITION: usize = SEGMENT_PARTITION_COUNT + FIRST_SEGMENT_PARTITION;
 const CHECKPOINT_PARTITION: usize = FIRST_RELEASE_PARTITION + RELEASE_PARTITION_COUNT;
 const SNAPSHOT_DEMAND_PARTITION: usize = CHECKPOINT_PARTITION + 1;
 /// After the demand, without which the cache takes no piece.
@@ -30,6 +34,8 @@ pub(super) const PARTITION_COUNT: usize = SNAPSHOT_PIECE_PARTITION + 1;
 #[derive(Default)]
 pub(super) struct Baseline {
     records: Vec<Arc<Record>>,
+    interest: SavedInterest,
+    visits: Visits,
     statements: Vec<Arc<Statement>>,
     key_pages: Vec<SignedKeyPage>,
     /// Indexed by log.
@@ -44,6 +50,8 @@ pub(super) struct Baseline {
 #[derive(Clone, Copy)]
 pub(super) enum Partition {
     Records,
+    Interest,
+    Visits,
     Statements,
     KeyPages,
     ReleaseDemand,
@@ -76,14 +84,17 @@ impl Partition {
     pub fn from_index(index: usize) -> Self {
         match index {
             0 => Self::Records,
-            1 => Self::Statements,
-            2 => Self::KeyPages,
-            3 => Self::ReleaseDemand,
+            // The cache takes no statement without an interest in its signer.
+            1 => Self::Interest,
+            2 => Self::Statements,
+            3 => Self::KeyPages,
+            4 => Self::ReleaseDemand,
+            5 => Self::Visits,
             CHECKPOINT_PARTITION => Self::Checkpoints,
             SNAPSHOT_DEMAND_PARTITION => Self::SnapshotDemand,
             SNAPSHOT_PIECE_PARTITION => Self::SnapshotPieces,
             FIRST_RELEASE_PARTITION.. => Self::Releases(index - FIRST_RELEASE_PARTITION),
-            _ => Self::Segments(index - 4),
+            _ => Self::Segments(index - FIRST_SEGMENT_PARTITION),
         }
     }
 
@@ -91,6 +102,8 @@ impl Partition {
         let prefix = Phone::CACHE_FILE_PREFIX;
         match self {
             Self::Records => format!("{prefix}records"),
+            Self::Interest => format!("{prefix}interest"),
+            Self::Visits => format!("{prefix}visits"),
             Self::Statements => format!("{prefix}statements"),
             Self::KeyPages => format!("{prefix}key-pages"),
             Self::ReleaseDemand => format!("{prefix}piece-demand"),
@@ -102,10 +115,23 @@ impl Partition {
         }
     }
 
+    /// Returns whether the cache still shares all of a large partition with the baseline. It reads none of the items.
+    pub fn is_saved(self, relay: &Relay) -> bool {
+        let baseline = &relay.store.baseline;
+        match self {
+            Self::Records => relay.records.list_records().map(Arc::as_ptr).eq(baseline.records.iter().map(Arc::as_ptr)),
+            Self::Segments(remainder) => list_logs(remainder, relay.chains.len())
+                .all(|log| baseline.chains.get(log).is_some_and(|saved| Arc::ptr_eq(saved, &relay.chains[log]))),
+            _ => false,
+        }
+    }
+
     /// Estimates the size of the file after a rewrite.
     pub fn measure(self, relay: &Relay) -> usize {
         match self {
             Self::Records => relay.records.list_records().map(|record| measure_record(record)).sum(),
+            Self::Interest => relay.store.baseline.interest.estimate_bytes(),
+            Self::Visits => relay.visits.0.iter().map(Visit::estimate_bytes).sum(),
             Self::Statements => relay.statements.list_statements().map(|statement| statement.as_bytes().len()).sum(),
             Self::KeyPages => relay.key_pages.list_pages().map(measure_key_page).sum(),
             Self::ReleaseDemand => encode(&relay.releases.demand).len(),
@@ -132,6 +158,16 @@ impl Partition {
                 let records = take_additions(&mut baseline.records, current, is_rewrite);
                 (!records.is_empty()).then(|| encode(&records))
             }
+            Self::Interest => {
+                if is_rewrite {
+                    baseline.interest = SavedInterest::default();
+                }
+                baseline.interest.take_changes(&mut relay.statements, relay.store.save_time)
+            }
+            Self::Visits => {
+                let saved = std::mem::replace(&mut baseline.visits, relay.visits.clone());
+                visit_changes::encode_changes(&if is_rewrite { Visits::default() } else { saved }, &relay.visits)
+            }
             Self::Statements => {
                 let current = relay.statements.list_statements().cloned().collect();
                 let statements = take_additions(&mut baseline.statements, current, is_rewrite);
@@ -148,6 +184,9 @@ impl Partition {
                 let mut writers = SEGMENT_LISTS.map(|_| ChangeWriter::default());
                 for log in list_logs(remainder, relay.chains.len()) {
                     let saved = std::mem::replace(&mut baseline.chains[log], relay.chains[log].clone());
+                    if !is_rewrite && Arc::ptr_eq(&saved, &relay.chains[log]) {
+                        continue;
+                    }
                     for (writer, list) in writers.iter_mut().zip(SEGMENT_LISTS) {
                         writer.write_difference(if is_rewrite { &[] } else { list(&saved) }, list(&relay.chains[log]));
                     }
@@ -191,6 +230,14 @@ impl Partition {
                 // Evictions follow from the order of arrival, so no frame lists them.
                 relay.records.evict_records();
                 relay.store.baseline.records.extend(records);
+                Ok(())
+            }),
+            Self::Interest => frames
+                .iter()
+                .try_for_each(|frame| relay.store.baseline.interest.replay_frame(frame, &mut relay.statements)),
+            Self::Visits => frames.iter().try_for_each(|frame| {
+                relay.store.baseline.visits = visit_changes::apply_changes(&relay.store.baseline.visits, frame)?;
+                relay.visits = relay.store.baseline.visits.clone();
                 Ok(())
             }),
             Self::Statements => frames.iter().try_for_each(|frame| {

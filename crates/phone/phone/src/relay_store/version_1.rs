@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, CompactLengths, Evidence, Record, SegmentReader, Statement};
+use cowbridge_protocol::{ChargerId, Evidence, Record, SegmentReader, Statement};
 use cowbridge_storage::{StorageError, load_value};
 use cowbridge_sync::{RecordSet, RequestedHead, StatementPosition};
 use serde::Deserialize;
 use serde_bytes::ByteBuf;
 
-use super::{RELAY_FILE, RelayRegister};
+use super::{OldRegister, RELAY_FILE};
 use crate::Phone;
 use crate::evidence_cache::EvidenceCache;
-use crate::visits::{Visit, Visits};
+use crate::visits::{KnownLengths, Visit, Visits};
 
 #[derive(Deserialize)]
 struct StoredRelay {
@@ -56,7 +56,7 @@ impl From<StoredVisit> for Visit {
     fn from(StoredVisit { charger, lengths, records, lag_entry_count, weight, .. }: StoredVisit) -> Self {
         Self {
             charger,
-            lengths: CompactLengths::from(&*lengths).into(),
+            lengths: KnownLengths::from(lengths.into_vec()).into(),
             records: records.into(),
             lag_entry_count,
             weight,
@@ -73,7 +73,7 @@ impl Phone {
         let (visits, mut evidence) =
             (Visits(stored.visits.into_iter().map(Into::into).collect()), EvidenceCache::default());
         stored.evidence.into_iter().for_each(|(accused, (item, time))| evidence.insert_evidence(accused, item, time));
-        self.apply_register(RelayRegister {
+        self.apply_old_register(OldRegister {
             time,
             public_records,
             branches,

@@ -2,20 +2,20 @@
 
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, CompactLengths, Record};
+use cowbridge_protocol::{ChargerId, Record};
 use cowbridge_storage::{StorageError, load_value};
 use cowbridge_sync::{RequestedHead, StatementPosition};
 use serde::Deserialize;
 use serde_bytes::ByteBuf;
 
-use super::{RELAY_FILE, RelayRegister};
+use super::{OldRegister, RELAY_FILE};
 use crate::Phone;
 use crate::evidence_cache::EvidenceCache;
-use crate::visits::{EncodedRecordSet, Visit, Visits};
+use crate::visits::{EncodedRecordSet, KnownLengths, Visit, Visits};
 
 /// The fields of a [`Visit`] before `is_busy`.
-type StoredVisit = (Option<ChargerId>, CompactLengths, EncodedRecordSet, u32, u32);
-/// The fields of a [`RelayRegister`].
+type StoredVisit = (Option<ChargerId>, Vec<u32>, EncodedRecordSet, u32, u32);
+/// The fields of a [`OldRegister`].
 #[derive(Deserialize)]
 struct StoredRegister(
     i64,
@@ -28,7 +28,7 @@ struct StoredRegister(
 );
 
 fn migrate_visit((charger, lengths, records, lag_entry_count, weight): StoredVisit) -> Visit {
-    Visit { charger, lengths: lengths.into(), records, lag_entry_count, weight, is_busy: false }
+    Visit { charger, lengths: KnownLengths::from(lengths).into(), records, lag_entry_count, weight, is_busy: false }
 }
 
 impl Phone {
@@ -37,9 +37,8 @@ impl Phone {
             load_value(&*self.disk, RELAY_FILE, 2)?
         {
             let visits = Visits(visits.into_iter().map(migrate_visit).collect());
-            let register =
-                RelayRegister { time, public_records, branches, requested_heads, interest, evidence, visits };
-            self.apply_register(register);
+            let register = OldRegister { time, public_records, branches, requested_heads, interest, evidence, visits };
+            self.apply_old_register(register);
         }
         Ok(())
     }

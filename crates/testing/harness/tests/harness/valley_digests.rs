@@ -6,7 +6,7 @@ use cowbridge_fba::{EchoRule, PlanId, QuorumSet};
 use cowbridge_harness::{Branch, Founding, Machine, ScriptedPhone, run_contact};
 use cowbridge_phone::{Phone, PlugIn};
 use cowbridge_protocol::{ChargerId, ChargerInfo, DriverId, SegmentWriter};
-use cowbridge_storage::MemoryDisk;
+use cowbridge_storage::{Disk, MemoryDisk};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
 
 const VALLEY_SIZE: u32 = 45;
@@ -20,6 +20,7 @@ struct Network {
     founding: &'static Founding,
     machines: Vec<Machine>,
     courier: Phone,
+    courier_disk: MemoryDisk,
     time: i64,
 }
 
@@ -39,7 +40,8 @@ impl Network {
         let founding: &Founding = Box::leak(founding.into());
         let provision = |id| Machine::provision(&founding.network, &founding.derive_identity(id), quorum_set.clone());
         let machines = ChargerId::range(machine_ids).map(provision).collect();
-        Self { founding, machines, courier: founding.create_phone(DriverId(9), &MemoryDisk::new()), time: 0 }
+        let courier_disk = MemoryDisk::new();
+        Self { founding, machines, courier: founding.create_phone(DriverId(9), &courier_disk), courier_disk, time: 0 }
     }
 
     /// Lists every log that no machine writes.
@@ -78,9 +80,8 @@ impl Network {
     }
 }
 
-/// Returns the bytes of an empty contact once every valley has entries, signers and a certificate, and of one that brings one
-/// new entry.
-fn measure_contacts(charger_count: u32) -> [usize; 2] {
+/// Returns a network in which every valley has entries, signers and a certificate, and all parties hold those.
+fn create_converged_network(charger_count: u32) -> Network {
     let mut network = Network::new(charger_count, OBSERVERS);
     let (founding, logs) = (network.founding, network.list_other_logs());
     for valley_logs in logs.chunk_by(|left, right| left.0 / VALLEY_SIZE == right.0 / VALLEY_SIZE) {
@@ -102,7 +103,13 @@ fn measure_contacts(charger_count: u32) -> [usize; 2] {
     for &log in &logs {
         assert_eq!(network.machines[1].get_node().get_replica().get_final_length(log), 1, "log={log}");
     }
-    let (empty_bytes, log) = (network.run_relay_contact(0, DEFAULT_WINDOW_BYTES), logs[logs.len() - 1]);
+    network
+}
+
+/// Returns the bytes of an empty contact, and of one that brings one new entry.
+fn measure_contacts(charger_count: u32) -> [usize; 2] {
+    let mut network = create_converged_network(charger_count);
+    let (empty_bytes, log) = (network.run_relay_contact(0, DEFAULT_WINDOW_BYTES), ChargerId(charger_count - 1));
     network.deliver_segments(0, &network.build_branch(log, 2, 0).encode());
     let entry_bytes = network.run_relay_contact(0, DEFAULT_WINDOW_BYTES);
     network.run_relay_contact(1, DEFAULT_WINDOW_BYTES);
@@ -116,6 +123,25 @@ fn bytes_of_a_contact_with_no_or_one_new_entry_do_not_grow_with_the_roster() {
     assert!(byte_counts.as_flattened().iter().all(|&count| count <= MAX_EMPTY_CONTACT_BYTES), "{byte_counts:?}");
     // The digests of the groups reach their limit at 64 valleys.
     assert!(byte_counts[2][0] <= byte_counts[1][0] + 128, "{byte_counts:?}");
+}
+
+/// Returns the bytes that the phone writes after a contact that brings one entry, once its app has restarted.
+fn measure_save(charger_count: u32) -> u64 {
+    let (mut network, log) = (create_converged_network(charger_count), ChargerId(charger_count - 1));
+    network.courier.save_relay(network.time).unwrap();
+    network.courier = Phone::open(network.founding.region.clone(), Box::new(network.courier_disk.clone())).unwrap();
+    network.deliver_segments(1, &network.build_branch(log, 2, 0).encode());
+    let contact_bytes = network.run_relay_contact(1, DEFAULT_WINDOW_BYTES);
+    assert!(contact_bytes <= MAX_EMPTY_CONTACT_BYTES, "the restart has lost a part of the cache: {contact_bytes}");
+    let old_bytes = network.courier_disk.get_written_bytes();
+    network.courier.save_relay(network.time).unwrap();
+    network.courier_disk.get_written_bytes() - old_bytes
+}
+
+#[test]
+fn bytes_that_a_phone_saves_do_not_grow_with_the_roster() {
+    let byte_counts = [60, 1_800, 18_000].map(measure_save);
+    assert!(byte_counts.iter().all(|&count| count <= 1_000), "{byte_counts:?}");
 }
 
 #[test]
