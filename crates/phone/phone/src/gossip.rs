@@ -171,7 +171,9 @@ impl PhoneGossip {
                 receipts.extend(self.select_unmatched_receipts(phone, &summary));
                 receipts.truncate(MAX_RECEIPT_QUERY_COUNT);
                 let receipts = (!receipts.is_empty()).then_some(Message::Receipts(receipts));
-                phone.relay.prefetch_tips();
+                if summary.listing.is_none() {
+                    phone.relay.prefetch_tips();
+                }
                 let pending =
                     phone.wallet.watched_receipts.iter().filter(|watched| !watched.is_final && !watched.is_disputed);
                 let pending_entries = Vec::from_iter(pending.map(|watched| watched.receipt.terms.get_entry_id()));

@@ -4,8 +4,8 @@
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, ValleyIndex};
 use cowbridge_sync::policy::SIZES;
 use cowbridge_sync::{
-    AccusationClass, CheckpointPosition, DigestReport, Listing, LogSet, Salt, Summary, SummaryScope, ValleyDifference,
-    ValleyDigests,
+    AccusationClass, CheckpointPosition, DigestReport, Listing, LogPosition, LogSet, Salt, Summary, SummaryScope,
+    ValleyDifference, ValleyDigests,
 };
 
 use super::Offer;
@@ -103,13 +103,18 @@ impl<'a> ScopeSelector<'a> {
     }
 
     /// Lists the logs with equal tips whose authorizations one end may have for the other.
-    fn list_unauthorized_logs(&self, summary: &Summary) -> Vec<ChargerId> {
+    fn list_unauthorized_logs(
+        &self,
+        summary: &Summary,
+        describe_log: impl Fn(ChargerId) -> LogPosition,
+    ) -> Vec<ChargerId> {
         let valleys = self.offer.replica.get_directory().get_valleys();
         let (mut lacking, mut pending) = (Vec::new(), Vec::new());
+        let is_pending = |position: LogPosition| position.claimed_length < position.end;
         for (valley, _) in self.list_valleys().filter(|(_, it)| !it.has_other_logs && it.own_entry_count > 0) {
-            for &log in &valleys.get_valley(valley).logs {
-                let position = summary.get_log(log);
-                if position.requests_authorizations && position.claimed_length < position.end {
+            for &log in valleys.get_valley(valley).logs.iter().filter(|&&log| is_pending(summary.get_log(log))) {
+                let position = describe_log(log);
+                if position.requests_authorizations && is_pending(position) {
                     if position.authorized_end < position.end { &mut lacking } else { &mut pending }.push(log);
                 }
             }
@@ -175,7 +180,7 @@ impl<'a> ScopeSelector<'a> {
         [listed, assumed]
     }
 
-    /// Narrows the own `summary` to its scope. Returns that, and the checkpoint positions to assume for the phone.
+    /// Narrows the own `summary` to its scope, and completes the listed positions. Returns that, and the checkpoint positions to assume for the phone.
     pub fn narrow_summary(
         &self,
         summary: &mut Summary,
@@ -187,11 +192,13 @@ impl<'a> ScopeSelector<'a> {
         let list_logs = |&valley: &ValleyIndex| valleys.get_valley(valley).logs.iter().copied();
         // Another contact may have brought an enrolment since the summary.
         let is_summarized = |log: &ChargerId| log.to_index() < log_count;
-        let mut logs = self.list_required_logs(summary, time);
+        let (mut logs, describe_log) =
+            (self.list_required_logs(summary, time), self.offer.prepare_positions(self.salt));
         let urgent_logs = logs.iter().chain(&summary.priority_logs).copied().collect();
         let (listed, skipped) = self.select_log_valleys(urgent_logs, near_valleys, window_bytes);
-        logs.extend(listed.iter().flat_map(list_logs).chain(self.list_unauthorized_logs(summary)));
+        logs.extend(listed.iter().flat_map(list_logs).chain(self.list_unauthorized_logs(summary, &describe_log)));
         let logs = LogSet::from_iter(logs.into_iter().filter(is_summarized));
+        logs.list_logs().iter().for_each(|&log| summary.logs[log] = describe_log(log));
         let absent = skipped.iter().filter(|&&valley| self.differences[usize::from(valley)].phone_entry_count == 0);
         let absent_logs = absent.flat_map(list_logs).filter(is_summarized).collect();
         let skipped_logs = skipped.iter().flat_map(list_logs).filter(is_summarized).collect();

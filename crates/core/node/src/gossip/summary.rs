@@ -1,5 +1,6 @@
 //! What the node tells a phone that it holds and lacks.
 
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
@@ -11,23 +12,60 @@ use super::priority::{can_defer_records, list_priority_logs};
 use crate::consensus::Committee;
 use crate::replica::Log;
 
-impl Offer<'_> {
-    /// Returns per log the entry from which the node requests and relays authorizations, if it does.
-    ///
-    /// Usually only the valleys with validators do. Where those are not connected, the log falls overdue everywhere,
-    /// and its authorizations then cross the valleys between them too.
-    pub(super) fn list_authorization_floors(&self) -> Vec<Option<u32>> {
-        let replica = self.replica;
+/// From which entry of each log the node requests and relays authorizations.
+///
+/// Usually only the valleys with validators do. Where those are not connected, the log falls overdue everywhere,
+/// and its authorizations then cross the valleys between them too.
+pub(super) struct AuthorizationFloors<'a> {
+    offer: &'a Offer<'a>,
+    /// It takes a pass over all logs, and matters only if one is overdue.
+    is_lagging_widely: OnceCell<bool>,
+}
+
+impl AuthorizationFloors<'_> {
+    pub fn find_floor(&self, id: ChargerId) -> Option<u32> {
+        let (offer, log) = (self.offer, self.offer.replica.get_log(id));
         // A node that lags cannot tell whether validators are waiting.
-        let overdue = (!self.is_lagging_widely()).then_some(&self.gossip.overdue);
-        let find_floor = |(id, log): (ChargerId, &Log)| {
-            let is_overdue = overdue.is_some_and(|overdue| overdue.get_overdue_length(id) > log.get_finalized());
-            if Some(id) == replica.get_own_log() || is_overdue {
-                return Some(log.get_finalized());
+        let is_overdue = offer.gossip.overdue.get_overdue_length(id) > log.get_finalized()
+            && !self.is_lagging_widely.get_or_init(|| offer.is_lagging_widely());
+        if Some(id) == offer.replica.get_own_log() || is_overdue {
+            return Some(log.get_finalized());
+        }
+        offer.consensus.find_committee(id, offer.replica)?.is_nearby().then(|| log.get_claimed_accepted())
+    }
+}
+
+/// Returns what the digests need of `log`. Its `claimed_length` is below its end if it may wait for votes.
+fn describe_tip(log: &Log, salt: &Salt) -> LogPosition {
+    let fingerprint = log.get_entries().find_tip_hash().map_or(0, |hash| salt.compute_fingerprint(&hash));
+    LogPosition { end: log.get_held(), fingerprint, claimed_length: log.get_finalized(), ..LogPosition::default() }
+}
+
+impl Offer<'_> {
+    pub(super) fn prepare_floors(&self) -> AuthorizationFloors<'_> {
+        AuthorizationFloors { offer: self, is_lagging_widely: OnceCell::new() }
+    }
+
+    /// Returns the floor of every log.
+    pub(super) fn list_authorization_floors(&self) -> Vec<Option<u32>> {
+        let floors = self.prepare_floors();
+        ChargerId::range(0..self.replica.count_logs()).map(|id| floors.find_floor(id)).collect()
+    }
+
+    /// Returns a function that gives the whole position of a log.
+    pub fn prepare_positions(&self, salt: &Salt) -> impl Fn(ChargerId) -> LogPosition {
+        let (floors, waiting_logs) = (self.prepare_floors(), BTreeSet::from_iter(self.replica.list_waiting_logs()));
+        move |id| {
+            let (log, floor) = (self.replica.get_log(id), floors.find_floor(id));
+            LogPosition {
+                is_closed: self.consensus.is_log_closed(id, self.replica, self.evidence) || waiting_logs.contains(&id),
+                requests_authorizations: floor.is_some(),
+                claimed_length: floor.unwrap_or(log.get_claimed_accepted()),
+                authorized_end: floor
+                    .map_or(0, |floor| log.get_chain().find_authorized_end(floor.max(log.get_archived_length()))),
+                ..describe_tip(log, salt)
             }
-            self.consensus.find_committee(id, replica)?.is_nearby().then(|| log.get_claimed_accepted())
-        };
-        ChargerId::enumerate(replica.list_logs()).map(find_floor).collect()
+        }
     }
 
     /// Returns whether the node lacks claimed entries of more logs than Byzantine nodes can have.
@@ -59,28 +97,17 @@ impl Offer<'_> {
         ranked.into_iter().map(|(_, log)| log).collect()
     }
 
-    /// Returns a summary without `statements`.
+    /// Returns a summary without `statements`, and with only the tips of the logs. See [`Self::prepare_positions`].
     pub fn summarize_replica(&self, salt: &Salt) -> Summary {
-        let waiting_logs = BTreeSet::from_iter(self.replica.list_waiting_logs());
-        let describe_log = |((id, log), floor): ((ChargerId, &Log), Option<u32>)| LogPosition {
-            start: 0,
-            end: log.get_held(),
-            fingerprint: log.get_entries().find_tip_hash().map_or(0, |hash| salt.compute_fingerprint(&hash)),
-            is_closed: self.consensus.is_log_closed(id, self.replica, self.evidence) || waiting_logs.contains(&id),
-            is_skipped: false,
-            requests_authorizations: floor.is_some(),
-            claimed_length: floor.unwrap_or(log.get_claimed_accepted()),
-            authorized_end: floor
-                .map_or(0, |floor| log.get_chain().find_authorized_end(floor.max(log.get_archived_length()))),
-        };
-        let lag_entry_count = self.replica.count_lag_entries();
+        let mut lag_entry_count = 0_u32;
+        let logs = Vec::from_iter(self.replica.list_logs().iter().map(|log| {
+            lag_entry_count = lag_entry_count.saturating_add(log.count_lagging_entries());
+            describe_tip(log, salt)
+        }));
         // Not `is_voter`: any phone can claim an interest in this node.
         let is_low_traffic = self.gossip.contact_rate.is_low() && !self.consensus.is_validator();
         Summary {
-            logs: ChargerId::enumerate(self.replica.list_logs())
-                .zip(self.list_authorization_floors())
-                .map(describe_log)
-                .collect(),
+            logs,
             records: limit_record_runs(self.replica.collect_known_records(RecordNumber::MAX), salt),
             requested_heads: (self.evidence.get_vote_paths().list_requested_heads())
                 .chain(self.consensus.list_requested_heads(salt))

@@ -275,10 +275,16 @@ impl Contact {
                 node.send_snapshot_requests(&mut self.link, time);
                 node.gossip.record_window(self.link.get_window_bytes(), &node.replica);
                 let followed_logs = node.list_followed_logs(&self.link);
-                let summary = Box::new(Summary { checkpoints, followed_logs, ..node.summarize(&self.salt, time) });
+                let mut summary = Box::new(Summary { checkpoints, followed_logs, ..node.summarize(&self.salt, time) });
                 self.known_convictions =
                     summary.convicted.iter().copied().chain(accused.iter().map(|position| position.accused)).collect();
-                if self.has_digest_request { self.send_digests(node, summary)? } else { self.send_summary(summary)? }
+                if self.has_digest_request {
+                    self.send_digests(node, summary)?;
+                } else {
+                    let logs = ChargerId::range(0..summary.logs.len() as u32);
+                    summary.logs = logs.map(node.get_offer().prepare_positions(&self.salt)).collect();
+                    self.send_summary(summary)?;
+                }
             }
             (Phase::Digests(..), Message::DigestReport(report)) => self.answer_report(node, &report, time)?,
             (Phase::Upload(_), Message::Evidence(accused, evidence)) => match &*evidence {
