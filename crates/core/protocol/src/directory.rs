@@ -393,7 +393,10 @@ impl Directory {
     ) {
         if self.is_joinable(charger) && self.joined.insert_enrolment(charger, number, info) {
             self.plans.set_first_plan(charger, plan);
-            Arc::make_mut(&mut self.valleys).assign_charger(charger, &info.valley);
+            let mut valleys = std::mem::take(&mut self.valleys);
+            Arc::make_mut(&mut valleys).assign_charger(charger, &info.valley);
+            self.share_value(&mut valleys);
+            self.valleys = valleys;
         }
     }
 

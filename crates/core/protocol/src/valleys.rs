@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::ChargerId;
 
 /// Index of a valley, in the order in which one party has learned of them. It never leaves that party.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct ValleyIndex(u32);
 
 impl From<ValleyIndex> for usize {
@@ -15,7 +15,7 @@ impl From<ValleyIndex> for usize {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash, PartialEq)]
 pub struct Valley {
     pub name: String,
     /// In the order in which the party has learned of them, so that an index changes only with
@@ -23,7 +23,7 @@ pub struct Valley {
     pub logs: Vec<ChargerId>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Hash, PartialEq)]
 pub struct Valleys {
     valleys: Vec<Valley>,
     indexes: BTreeMap<String, ValleyIndex>,

@@ -102,7 +102,7 @@ impl Phone {
     pub fn find_nearest_credit(&self, charger: ChargerId, time: i64) -> Vec<Credit> {
         let available = self.get_balance(time).available;
         let others = available.iter().map(|credit| credit.charger).filter(|&other| other != charger);
-        let nearest = self.region.charger_map.find_nearest(charger, others);
+        let nearest = self.region.get_charger_map().find_nearest(charger, others);
         nearest
             .into_iter()
             .filter_map(|other| available.iter().find(|credit| credit.charger == other).copied())

@@ -96,7 +96,7 @@ impl Phone {
                     && !self.wallet.usual_chargers.is_removed(charger)
             };
             let (time, holdings) = (self.convert_time(stop.time), list_holdings(&positions));
-            forecast.propose_transfers(&self.region.charger_map, time, stop.charger, &holdings, &is_usable)
+            forecast.propose_transfers(self.region.get_charger_map(), time, stop.charger, &holdings, &is_usable)
         };
         let mut transfers = propose(Basis::Shown);
         let confirmed = if transfers.is_empty() { Vec::new() } else { propose(Basis::Confirmed) };

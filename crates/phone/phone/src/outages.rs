@@ -94,7 +94,7 @@ impl Phone {
         let propose_transfer = |&source: &ChargerId| {
             let net_wh = views.iter().map(|positions| positions.get(&source).map_or(0, |it| it.net_wh)).min()?;
             let amount_wh = Some(round_down_to_step(clamp_amount(net_wh))).filter(|&it| it >= MIN_TRANSFER_WH)?;
-            let (charger_map, time) = (&self.region.charger_map, self.convert_time(stop.time).max(1));
+            let (charger_map, time) = (self.region.get_charger_map(), self.convert_time(stop.time).max(1));
             let parts_wh =
                 self.wallet.forecast.split_grant(charger_map, time, amount_wh, &list_holdings(&views[1]), &is_usable);
             let (destination, _) = parts_wh.into_iter().max_by_key(|&(_, part_wh)| part_wh)?;

@@ -198,7 +198,7 @@ impl Phone {
 
     /// Names the valley where a driver without history expects to charge. Returns whether there is such a valley.
     pub fn set_home_valley(&mut self, valley: &str) -> Result<bool, PhoneError> {
-        let Some(&index) = self.region.valleys.get(valley) else { return Ok(false) };
+        let Some(index) = self.region.find_valley_index(valley) else { return Ok(false) };
         self.wallet.forecast.set_home_valley(index);
         self.save_wallet().map(|()| true)
     }
@@ -218,7 +218,7 @@ impl Phone {
         let (forecast, holdings) =
             (self.build_forecast(planned_wh.clone().into_iter(), time), list_holdings(positions));
         let split_among = |is_included: &dyn Fn(ChargerId) -> bool| {
-            forecast.split_grant(&self.region.charger_map, forecast_time, amount_wh, &holdings, is_included)
+            forecast.split_grant(self.region.get_charger_map(), forecast_time, amount_wh, &holdings, is_included)
         };
         let parts_wh = split_among(&is_preferred);
         if parts_wh.is_empty() { split_among(&is_usable) } else { parts_wh }

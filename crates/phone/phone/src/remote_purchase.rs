@@ -31,7 +31,7 @@ impl Region {
             incoming_wh: 0,
         }));
         forecast.split_grant(
-            &self.charger_map,
+            self.get_charger_map(),
             (purchase.time - start_time).max(1),
             purchase.amount_wh,
             &holdings,

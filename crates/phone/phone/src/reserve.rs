@@ -100,7 +100,7 @@ impl Phone {
         let policy = self.get_reserve_policy(time);
         let is_preferred = |charger| accepts_credit(charger) && !self.wallet.usual_chargers.is_removed(charger);
         let prediction =
-            self.wallet.forecast.predict_demand(&self.region.charger_map, self.convert_time(time), &is_preferred);
+            self.wallet.forecast.predict_demand(self.region.get_charger_map(), self.convert_time(time), &is_preferred);
         let mut plan =
             prediction.plan_reserve(policy, reserve_wh - sum_parts_wh(&needs_wh), &list_holdings(&positions));
         plan.surpluses_wh.retain(|&(charger, _)| stops.iter().all(|stop| stop.charger != charger));

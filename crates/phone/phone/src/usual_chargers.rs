@@ -142,7 +142,7 @@ impl Phone {
     fn compute_shares_wh(&self, total_wh: i64, is_usable: &dyn Fn(ChargerId) -> bool) -> BTreeMap<ChargerId, u32> {
         // Without plans, all times after the genesis give the same split.
         let shares_wh =
-            self.wallet.forecast.split_grant(&self.region.charger_map, 1, clamp_amount(total_wh), &[], is_usable);
+            self.wallet.forecast.split_grant(self.region.get_charger_map(), 1, clamp_amount(total_wh), &[], is_usable);
         shares_wh.into_iter().collect()
     }
 
