@@ -11,7 +11,8 @@ use cowbridge_charger::Charger;
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::Founders;
 use cowbridge_node::{
-    DEFAULT_DISK_BUDGET_BYTES, DEFAULT_MAX_APPLIED_LOG_COUNT, Disks, Network, SNAPSHOT_FILE, ValleyState, load_identity,
+    DEFAULT_DISK_BUDGET_BYTES, DEFAULT_MAX_APPLIED_LOG_COUNT, DEFAULT_MIN_FOLLOWED_LOG_COUNT, Disks, Network,
+    SNAPSHOT_FILE, ValleyState, load_identity,
 };
 use cowbridge_protocol::Release;
 use cowbridge_runtime::{
@@ -52,6 +53,7 @@ struct ConfigFile {
     min_plan_tolerance: Option<u32>,
     one_exchange: Option<bool>,
     max_applied_logs: Option<usize>,
+    min_followed_logs: Option<usize>,
     disk_budget_bytes: Option<u64>,
     #[serde(default)]
     valley_states: BTreeMap<String, ValleyState>,
@@ -89,6 +91,7 @@ pub struct ChargerConfig {
     pub meter: Meter,
     pub quorum: QuorumConfig,
     pub max_applied_log_count: usize,
+    pub min_followed_log_count: usize,
     pub disk_budget_bytes: u64,
     /// By the name of the valley.
     pub valley_states: BTreeMap<String, ValleyState>,
@@ -155,6 +158,7 @@ impl ChargerConfig {
                 valley_quorum_sets: file.valley_quorum_sets,
             },
             max_applied_log_count: file.max_applied_logs.unwrap_or(DEFAULT_MAX_APPLIED_LOG_COUNT),
+            min_followed_log_count: file.min_followed_logs.unwrap_or(DEFAULT_MIN_FOLLOWED_LOG_COUNT),
             disk_budget_bytes,
             valley_states: file.valley_states,
             installs_releases: file.install_releases.unwrap_or(true),
@@ -192,6 +196,7 @@ impl ChargerConfig {
             }
             node.force_valley_state(name, Some(state));
         }
+        node.set_min_followed_log_count(self.min_followed_log_count);
         node.set_max_applied_log_count(self.max_applied_log_count);
         charger
     }

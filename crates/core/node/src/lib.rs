@@ -35,9 +35,9 @@ pub use error::{NodeError, Unavailable};
 pub use identity::Identity;
 pub use monitor::{AbsentValidators, ChargerActivity, FinalityStatus, PendingEntry, Timeouts};
 pub use node::{
-    Contact, DEFAULT_MAX_APPLIED_LOG_COUNT, Disks, Durable, Event, IncompleteLog, KeyAbsence, LogStatus, MemberStatus,
-    MissingEntryCause, Node, NodeStatus, Outbox, RateReader, RequestCutoff, UnreadableBlock, ValleyStatus,
-    VoidRequests,
+    Contact, DEFAULT_MAX_APPLIED_LOG_COUNT, DEFAULT_MIN_FOLLOWED_LOG_COUNT, Disks, Durable, Event, IncompleteLog,
+    KeyAbsence, LogStatus, MemberStatus, MissingEntryCause, Node, NodeStatus, Outbox, RateReader, RequestCutoff,
+    UnreadableBlock, ValleyStatus, VoidRequests,
 };
 pub use releases::InstalledBuild;
 pub use replica::{

@@ -34,7 +34,7 @@ pub struct Limits {
     pub unusual_statements: Share,
     /// Revocations, allowances and public records, which only the office can sign.
     pub urgent_records: Share,
-    /// Sealed ledger keys. Those of 1,800 chargers fit into one window of 500 kB.
+    /// Sealed ledger keys. They take about 95 B per charger, so those of 18,000 need three default windows.
     pub key_pages: Share,
     /// The same, for a bandwidth-limited charger. It needs only its own, but may be the only route to another charger.
     pub relayed_key_pages: Share,
@@ -42,6 +42,8 @@ pub struct Limits {
     pub history_requests: Share,
     /// Certificates and proposals. More of them follow the entries, if bytes are left.
     pub checkpoints: Share,
+    /// The transfer lists of the certificates that a download has sent within [`DownloadPolicy::certificates`].
+    pub transfer_lists: Share,
     /// In a short upload, the certificates that are small beside the entries that they add. A new charger needs all.
     pub overdue_certificates: Share,
     /// There, the other certificates of the valleys that the upload does not finalize by statements.
@@ -58,6 +60,7 @@ pub const LIMITS: Limits = Limits {
     relayed_key_pages: Share::new(1, 512),
     history_requests: Share::new(1, 16),
     checkpoints: Share::new(1, 64),
+    transfer_lists: Share::new(1, 32),
     overdue_certificates: Share::HALF,
     certificates: Share::new(1, 16),
     log: Share::new(1, 8),
@@ -83,12 +86,21 @@ pub struct DownloadPolicy {
     /// The entries before an accused one, without which no charger can check the accusation.
     pub accused_prefixes: Share,
     pub urgent_records: Share,
+    /// The records that the nearby chargers need precede the others of `latest_records`, and of `requested_records`.
+    pub prefers_local_records: bool,
     pub latest_records: Share,
     pub requested_records: Share,
     pub branches: Share,
+    /// Of the window, if the charger holds distant valleys as certified. The latest arrivals go first, and their transfer lists
+    /// get a share of their own. Otherwise checkpoints get [`Limits::checkpoints`].
+    pub certificates: Option<Share>,
+    /// Of the window, likewise. The validators of those valleys still have to reach the office.
+    pub distant_statements: Option<Share>,
     /// The entries and statements that reached the charger last. The entries that the phone requests for other chargers
     /// get the rest.
     pub latest_updates: Share,
+    /// A factor of the rank of the valleys that the charger follows.
+    pub followed_weight: usize,
     /// Of each prefix of `latest_updates`, so that a cut contact brings both; and then of what those leave.
     pub statements: Share,
     /// Entries help the next charger only if they reach back to what it holds. Rather than go back less far than this,
@@ -105,10 +117,14 @@ impl DownloadPolicy {
         untaken_entries_threshold: Share::new(1, 32),
         accused_prefixes: Share::new(2, 3),
         urgent_records: Share::new(1, 8),
+        prefers_local_records: false,
         latest_records: Share::new(1, 8),
         requested_records: Share::new(1, 8),
         branches: Share::new(1, 4),
+        certificates: None,
+        distant_statements: None,
         latest_updates: Share::ALL,
+        followed_weight: 1,
         statements: Share::new(1, 3),
         min_depth_s: 24 * 3_600,
         further_records: None,
@@ -117,22 +133,38 @@ impl DownloadPolicy {
     /// A phone would otherwise carry nearly all records, but only a quarter of the entries and statements. Records can be
     /// slower: they need one trip where finality needs two. See `journal/download-order.md`.
     const SHORT_WINDOW: Self = Self {
+        prefers_local_records: true,
         latest_records: Share::new(1, 24),
         requested_records: Share::new(1, 48),
         further_records: Some(Share::new(1, 3)),
         ..Self::USUAL
     };
-    /// About what a phone with three contacts a day needs to keep up. A smaller window is short.
+    /// About what a phone with three contacts a day needs to keep up with busy logs.
     const MIN_USUAL_BYTES_PER_LOG: usize = 400;
 
-    pub fn select(phone: &Summary, window_bytes: usize, log_count: usize) -> Self {
-        let is_short = window_bytes < log_count * Self::MIN_USUAL_BYTES_PER_LOG;
+    /// A window is *short* if it is less than the `daily_bytes` that arrive at the charger, unless those are a burst: when a road
+    /// reopens, records are as urgent as entries.
+    pub fn select(phone: &Summary, window_bytes: usize, log_count: usize, daily_bytes: usize) -> Self {
+        let is_short = window_bytes < daily_bytes.min(log_count * Self::MIN_USUAL_BYTES_PER_LOG);
         let policy = if is_short { Self::SHORT_WINDOW } else { Self::USUAL };
         if phone.lag_entry_count == 0 {
             return policy;
         }
         // The phone fetches for a lagging charger. A tampered one can claim any lag, so fresh updates keep most.
         Self { requested_records: Share::new(1, 4), latest_updates: Share::new(5, 8), ..policy }
+    }
+
+    /// Returns the policy of a charger that holds distant valleys as certified. See `journal/distant-valleys.md`.
+    pub fn with_distant_valleys(self) -> Self {
+        Self {
+            prefers_local_records: true,
+            // Every charger lacks most records of distant valleys, so a lag does not raise this share.
+            requested_records: Self::SHORT_WINDOW.requested_records,
+            certificates: Some(Share::new(1, 5)),
+            distant_statements: Some(Share::new(1, 16)),
+            followed_weight: 3,
+            ..self
+        }
     }
 }
 
@@ -153,6 +185,8 @@ pub struct UploadPolicy {
     pub branches: Share,
     /// The logs against which this upload brings an accusation.
     pub accused_entries: Share,
+    /// If it is set, the statements of distant valleys follow everything else.
+    pub distant_statements: Option<Share>,
 }
 
 impl UploadPolicy {
@@ -165,6 +199,7 @@ impl UploadPolicy {
         min_bundled_lead_minutes: None,
         branches: Share::new(1, 2),
         accused_entries: Share::new(3, 4),
+        distant_statements: None,
     };
     /// Such a charger has little to pass on, and may see no other phone for days. See `journal/quiet-chargers.md`.
     const LOW_TRAFFIC: Self = Self {
@@ -178,6 +213,8 @@ impl UploadPolicy {
     /// The limit keeps a charger that is overloaded for good applying entries, and not only finalizing them. One that names
     /// its valleys needs none: it then follows fewer, and records precede the entries of the others.
     const DEFERRED_RECORDS: Share = Share::new(3, 2);
+    /// A busy charger names its valleys only if it holds distant ones as certified.
+    const DISTANT_STATEMENTS: Share = Share::new(1, 8);
     /// The phones that bridge two valleys are those whose uploads would fill a short window.
     const ACCUSED_PREFIX_RESERVE: Share = Share::new(1, 3);
 
@@ -188,6 +225,9 @@ impl UploadPolicy {
             (policy.download_reserve, policy.checkpoints) = (Self::BANDWIDTH_LIMITED_RESERVE, Share::NONE);
         } else if needs_prefix {
             policy.download_reserve = Self::ACCUSED_PREFIX_RESERVE;
+        }
+        if charger.followed_logs.is_some() && !charger.is_low_traffic {
+            policy.distant_statements = Some(Self::DISTANT_STATEMENTS);
         }
         if charger.defers_records {
             policy.deferred_records =

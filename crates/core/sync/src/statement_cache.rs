@@ -16,8 +16,11 @@ const HOUR_S: i64 = 3_600;
 /// Longer than updates need to cross the sparsest known network.
 const MAX_INTEREST_AGE_HOURS: u16 = 180 * 24;
 /// Anyone can claim an interest, so the statements that the charger of the contact does not request itself are bounded.
-/// This holds the validators of the full-size cooperative.
-const MAX_RELAYED_BYTES: usize = 2 << 20;
+/// The bound holds the validators of a regional plan: a quarter of the chargers, with about 4 kB each.
+const RELAYED_BYTES_PER_LOG: usize = 1_152;
+const MIN_RELAYED_BYTES: usize = 2 << 20;
+/// See [`StatementPosition::request_distant_signer`].
+const DISTANT_INTEREST_AGE_HOURS: u16 = 1;
 /// Newer statements could displace the same signers for good. So ranges of this many signers are exempt in rotation, each
 /// for long enough to cross the network.
 const EXEMPT_SIGNER_COUNT: u32 = 64;
@@ -47,6 +50,22 @@ impl StatementPosition {
     /// Returns the position of a charger that requests the primary statement of `signer`, and holds none.
     pub fn request_signer(signer: ChargerId) -> Self {
         Self { signer, ..Self::default() }
+    }
+
+    /// The same for a validator of a valley that the charger holds as certified. It only relays the statement to the office.
+    pub fn request_distant_signer(signer: ChargerId) -> Self {
+        Self { signer, interest_age_hours: DISTANT_INTEREST_AGE_HOURS, ..Self::default() }
+    }
+
+    /// It holds only at a charger with distant valleys, and in the summaries of its contacts.
+    pub fn is_distant(&self) -> bool {
+        self.interest_age_hours == DISTANT_INTEREST_AGE_HOURS
+    }
+
+    /// Removes the requests of distant signers from `positions`, and returns them as usual ones, for a flight of their own.
+    pub fn extract_distant_signers(positions: &mut Vec<Self>) -> Vec<Self> {
+        let distant = positions.extract_if(.., |position| position.is_distant());
+        distant.map(|position| Self { interest_age_hours: 0, ..position }).collect()
     }
 }
 
@@ -147,10 +166,10 @@ impl StatementCache {
     }
 
     /// Forgets signers that nobody has requested for long and the oldest relayed statements, and lists the signers.
-    pub fn summarize(&mut self, time: i64, salt: &Salt) -> Vec<StatementPosition> {
+    pub fn summarize(&mut self, log_count: usize, time: i64, salt: &Salt) -> Vec<StatementPosition> {
         self.slots.retain(|slot| time - slot.interest_time <= i64::from(MAX_INTEREST_AGE_HOURS) * HOUR_S);
         self.prefetch_statements();
-        self.evict_relayed_statements(time);
+        self.evict_relayed_statements(MIN_RELAYED_BYTES.max(log_count * RELAYED_BYTES_PER_LOG), time);
         self.list_positions(time, salt)
     }
 
@@ -166,7 +185,7 @@ impl StatementCache {
         self.slots.iter().map(summarize_slot).collect()
     }
 
-    fn evict_relayed_statements(&mut self, time: i64) {
+    fn evict_relayed_statements(&mut self, max_bytes: usize, time: i64) {
         let find_range = |(ChargerId(signer), _)| signer / EXEMPT_SIGNER_COUNT;
         let range_count = self.slots.last().map_or(0, |slot| find_range(unpack_key(slot.key))) + 1;
         let exempt_range = (time / EXEMPTION_PERIOD_S).rem_euclid(range_count.into()) as u32;
@@ -178,12 +197,12 @@ impl StatementCache {
             .flat_map(|statement| statement.iter())
             .map(|statement| statement.as_bytes().len())
             .sum::<usize>()
-            <= MAX_RELAYED_BYTES
+            <= max_bytes
         {
             return;
         }
         relayed.sort_by_cached_key(|statement| Reverse(statement.as_ref().map(|statement| statement.counter)));
-        let mut bytes_left = MAX_RELAYED_BYTES;
+        let mut bytes_left = max_bytes;
         for statement in relayed {
             statement.take_if(|statement| {
                 bytes_left.checked_sub(statement.as_bytes().len()).map(|rest| bytes_left = rest).is_none()
@@ -225,16 +244,18 @@ impl StatementCache {
     }
 
     /// Like [`Self::plan_flight`], for a phone that passes them on. The next charger is likeliest to lack the
-    /// statements that arrived here last, so the rank is the lead divided by the time since the arrival. See `journal/download-order.md`.
+    /// statements that arrived here last, so the rank is the lead times the signer's weight, divided by the time since the
+    /// arrival. See `journal/download-order.md`.
     pub fn plan_download_flight(
         &self,
         positions: &[StatementPosition],
         salt: &Salt,
         window_bytes: usize,
         time: i64,
+        get_weight: impl Fn(ChargerId) -> u8,
     ) -> Vec<(u32, &Arc<Statement>)> {
-        let compute_rank = |lead: u32, _: &Statement, arrival_time| {
-            (u64::from(lead.min(MAX_RANKED_LEAD_MINUTES) + 1) << 32)
+        let compute_rank = |lead: u32, statement: &Statement, arrival_time| {
+            (u64::from(lead.min(MAX_RANKED_LEAD_MINUTES) + 1) << 32) * u64::from(get_weight(statement.signer))
                 / time.abs_diff(arrival_time).saturating_add(MIN_RANKED_AGE_S)
         };
         self.plan_ranked_flight(positions, salt, window_bytes, compute_rank)

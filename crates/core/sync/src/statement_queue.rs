@@ -45,6 +45,15 @@ impl<'s> StatementQueue<'s> {
         self.deferred.extend(self.flight.extract_if(.., is_superseded));
     }
 
+    /// Appends the first `budget_bytes` of `flight`, and leaves the others to [`Self::send_rest`].
+    pub fn append_flight(&mut self, flight: Vec<(u32, &'s Arc<Statement>)>, budget_bytes: usize) {
+        let mut byte_count = 0;
+        for item in flight {
+            byte_count += item.1.estimate_coded_bytes();
+            if byte_count <= budget_bytes { &mut self.flight } else { &mut self.deferred }.push(Some(item));
+        }
+    }
+
     /// Estimates how much of the budget the unsent statements need.
     pub fn estimate_bytes(&self) -> usize {
         let sizes = self.flight.iter().flatten().map(|(_, statement)| statement.estimate_coded_bytes());

@@ -60,7 +60,8 @@ impl CheckpointRelay {
         }
         let mut queue = CheckpointQueue::new(&self.cache, &peer_positions, directory, salt);
         let budget_bytes = share.scale_bytes(sender.get_window_bytes());
-        queue.send_checkpoints(sender, budget_bytes, true, |log, length| length <= summary.get_log(log).end);
+        let holds_entries = |log, length| !summary.get_log(log).is_skipped && length <= summary.get_log(log).end;
+        queue.send_checkpoints(sender, budget_bytes, true, holds_entries);
         queue
     }
 

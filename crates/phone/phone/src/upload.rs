@@ -4,12 +4,13 @@ use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Directory, Evidence, Re
 use cowbridge_sync::policy::{LIMITS, SIZES, Share, UploadPolicy};
 use cowbridge_sync::{
     CertifiedValleys, ContactError, Link, LogPosition, MAX_REQUESTED_HEAD_COUNT, Message, Need, Piece, RecordRequest,
-    RecordSet, RequestedHead, Salt, Sender, StatementQueue, Summary, limit_record_runs, trace_branch,
+    RecordSet, RequestedHead, Salt, Sender, StatementPosition, StatementQueue, Summary, limit_record_runs,
+    trace_branch,
 };
 
 use crate::history::request_public_records;
 use crate::relay::Relay;
-use crate::upload_plan::{Recipient, UploadPlan, plan_out_of_order_blocks, plan_upload};
+use crate::upload_plan::{Recipient, UploadPlan, holds_hash, plan_out_of_order_blocks, plan_upload};
 use crate::valley_upload::ValleyUpload;
 use crate::visits::{KnownLengths, Visit};
 
@@ -104,6 +105,10 @@ impl Relay {
             self.checkpoints.begin_exchange(&mut sender, directory, recipient, policy.checkpoints, time);
         let mut positions = summary.statements.clone();
         positions.retain(|position| position.interest_age_hours == 0 || !is_bandwidth_limited);
+        let distant_positions = match policy.distant_statements {
+            Some(_) => StatementPosition::extract_distant_signers(&mut positions),
+            None => Vec::new(),
+        };
         let flight = self.statements.plan_flight(&positions, salt, window_bytes);
         let mut statements = StatementQueue::new(flight, sender.allot_bytes(policy.statements)).with_memo(directory);
         let certified = CertifiedValleys::new(&self.checkpoints.cache, summary.checkpoints.as_deref(), directory);
@@ -144,7 +149,7 @@ impl Relay {
         self.send_pieces(&mut sender, &unfinished, usize::MAX, summary, &mut lengths);
 
         sender.send_evidence(&mut evidence, usize::MAX);
-        let holds_entries = |log: ChargerId, length| lengths.get(log.to_index()).is_some_and(|&held| length <= held);
+        let holds_entries = |log, length| holds_hash(summary, &lengths, log, length);
         let budget_bytes = sender.allot_bytes(Share::HALF);
         checkpoints.send_checkpoints(&mut sender, budget_bytes, true, holds_entries);
         let mut send_rest = |sender: &mut Sender| {
@@ -172,6 +177,10 @@ impl Relay {
                     sender.send_piece(self.get_chain(piece.log), piece, usize::MAX);
                 }
             });
+        }
+        if let Some(share) = policy.distant_statements {
+            let flight = self.statements.plan_flight(&distant_positions, salt, window_bytes);
+            StatementQueue::new(flight, sender.allot_bytes(share)).send_budgeted(&mut sender);
         }
         self.snapshots.answer_requests(&mut sender, recipient, &self.checkpoints.cache, time);
         sender.finish();
@@ -314,7 +323,7 @@ impl Relay {
             lag_entry_count: lagging.map_or(0, |visit| visit.lag_entry_count),
             needs,
             needed_records: self.list_needed_records(&served, lagging.is_some(), summary),
-            statements: self.statements.summarize(time, salt),
+            statements: self.statements.summarize(directory.count_logs(), time, salt),
             ..Summary::default()
         }
     }

@@ -86,6 +86,16 @@ fn plan_pieces(
     })
 }
 
+/// Lists, in ascending order, those of `log_count` logs of which the recipient may lack entries or authorizations.
+fn list_differing_logs(recipient: Recipient, log_count: u32) -> Vec<ChargerId> {
+    let Some(listing) = &recipient.summary.listing else { return ChargerId::range(0..log_count).collect() };
+    let logs = listing.logs.list_logs().iter().copied().chain(recipient.pending_entries.iter().map(|entry| entry.log));
+    let mut logs = Vec::from_iter(logs.filter(|log| log.0 < log_count));
+    logs.sort();
+    logs.dedup();
+    logs
+}
+
 /// The part of a short upload that belongs to one valley.
 pub(crate) struct ValleyPieces {
     pub valley: ValleyIndex,
@@ -130,10 +140,10 @@ pub(crate) fn plan_upload(
     budget_bytes: usize,
 ) -> UploadPlan {
     let Recipient { charger, summary, .. } = recipient;
+    let logs = list_differing_logs(recipient, chains.len().min(summary.logs.len()) as u32);
     let plan_all = |is_stripped, get_certified_length: &dyn Fn(ChargerId) -> u32| {
-        let logs = 0..chains.len().min(summary.logs.len()) as u32;
         let logs =
-            prefetch_chains(logs.map(ChargerId), |log| (&chains[log], ChainAccess::Hash(summary.get_log(log).end)));
+            prefetch_chains(logs.iter().copied(), |log| (&chains[log], ChainAccess::Hash(summary.get_log(log).end)));
         Vec::from_iter(
             logs.flat_map(|log| plan_pieces(log, &chains[log], recipient, is_stripped, get_certified_length(log)))
                 .flatten(),
@@ -171,6 +181,11 @@ pub(crate) fn plan_upload(
             .sort_by_cached_key(|piece| if accused.contains(&piece.log) { piece.estimate_bytes() } else { usize::MAX });
     }
     UploadPlan { leading_pieces: pieces, followed_valleys, distant_valleys, authorized_pieces }
+}
+
+/// Returns whether the charger with `summary` can compute the hash at `length` of `log`, once it holds `lengths`, indexed by log.
+pub(crate) fn holds_hash(summary: &Summary, lengths: &[u32], log: ChargerId, length: u32) -> bool {
+    !summary.get_log(log).is_skipped && lengths.get(log.to_index()).is_some_and(|&held_length| length <= held_length)
 }
 
 pub(crate) fn estimate_bytes(pieces: &[Piece]) -> usize {

@@ -2,11 +2,11 @@
 //! at once, and for more bytes. So certificates take over only where a charger is days behind. See
 //! `journal/lagging-chargers.md`.
 
-use cowbridge_protocol::{ChargerId, Valleys};
+use cowbridge_protocol::Valleys;
 use cowbridge_sync::{CheckpointQueue, Piece, Sender, StatementQueue, Summary};
 
 use crate::relay::Relay;
-use crate::upload_plan::{ValleyPieces, estimate_bytes};
+use crate::upload_plan::{ValleyPieces, estimate_bytes, holds_hash};
 
 pub(crate) struct ValleyUpload<'a, 's> {
     pub relay: &'a Relay,
@@ -22,8 +22,7 @@ pub(crate) struct ValleyUpload<'a, 's> {
 
 impl ValleyUpload<'_, '_> {
     pub fn send_certificates<'v>(&mut self, sender: &mut Sender, valleys: impl IntoIterator<Item = &'v ValleyPieces>) {
-        let holds_entries =
-            |log: ChargerId, length| self.lengths.get(log.to_index()).is_some_and(|&held| length <= held);
+        let holds_entries = |log, length| holds_hash(self.summary, self.lengths, log, length);
         self.checkpoints.send_certificates(sender, &valleys.into_iter().map(|it| it.valley).collect(), holds_entries);
     }
 

@@ -49,6 +49,8 @@ struct ValleyProgress {
 pub(crate) struct Checkpoints {
     cache: CheckpointCache,
     progress: BTreeMap<ValleyIndex, ValleyProgress>,
+    /// How often a valley's certificate has changed since the start.
+    arrival_count: u64,
     /// The whole certificates since the last commit, with their hashes.
     new_certificates: Vec<(ValleyIndex, Certificate)>,
     /// The valleys whose certificate has heads that wait for a record.
@@ -76,6 +78,7 @@ impl Checkpoints {
         Ok(Self {
             cache: CheckpointCache::default(),
             progress: BTreeMap::new(),
+            arrival_count: 0,
             new_certificates: Vec::new(),
             unmerged_valleys: BTreeSet::new(),
             list_readers: None,
@@ -138,6 +141,8 @@ impl<'a> Certifier<'a> {
         }
         if is_whole && certificate.get_checkpoint().compute_rank() > held.get_rank() {
             held.replace_certificate(certificate, self.round);
+            held.arrival_index = self.checkpoints.arrival_count;
+            self.checkpoints.arrival_count += 1;
             self.checkpoints.get_progress(valley).change_round = Some(self.round);
         } else {
             held.insert_proposal(certificate, self.replica.get_directory());

@@ -229,8 +229,8 @@ impl Committees {
         }
     }
 
-    pub fn summarize_statements(&mut self, time: i64, salt: &Salt) -> Vec<StatementPosition> {
-        self.statements.summarize(time, salt)
+    pub fn summarize_statements(&mut self, replica: &Replica, time: i64, salt: &Salt) -> Vec<StatementPosition> {
+        self.statements.summarize(replica.count_logs() as usize, time, salt)
     }
 }
 

@@ -122,8 +122,8 @@ impl Consensus {
         self.committees.request_statements(replica, defers_non_core, time);
     }
 
-    pub fn summarize_statements(&mut self, time: i64, salt: &Salt) -> Vec<StatementPosition> {
-        self.committees.summarize_statements(time, salt)
+    pub fn summarize_statements(&mut self, replica: &Replica, time: i64, salt: &Salt) -> Vec<StatementPosition> {
+        self.committees.summarize_statements(replica, time, salt)
     }
 
     /// Adopts the interest in a phone's summary.

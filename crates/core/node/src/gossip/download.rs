@@ -7,13 +7,19 @@ use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DecodeError, Evidence};
 use cowbridge_sync::policy::{DownloadPolicy, LIMITS, SIZES, Share};
 use cowbridge_sync::{
     CheckpointQueue, KeyPageOrder, LogPosition, Message, Piece, RecordRequest, RecordSet, RequestedHead, Salt, Sender,
-    StatementQueue, Summary, trace_branch,
+    StatementPosition, StatementQueue, Summary, trace_branch,
 };
 
 use super::Offer;
 use super::download_plan::{
     Inventory, LogOffer, ValleyOffer, plan_download, plan_idle_entries, plan_requested_entries,
 };
+use crate::ValleyState;
+
+/// A factor of its rank in a short download.
+const OWN_VALLEY_WEIGHT: usize = 2;
+/// A phone prefers the distant signers of this many of the 256 partitions, so that phones differ.
+const DISTANT_PARTITION_COUNT: u8 = 32;
 
 /// [`Summary::records`] and [`Summary::needed_records`] of a phone, after the part of its download that has been sent.
 struct PhoneRecords {
@@ -35,6 +41,19 @@ impl RequestedRecords {
     }
 }
 
+/// Lists, in ascending order, those of `log_count` logs in which the `phone` may differ, and those of which it requests entries.
+fn list_offered_logs(phone: &Summary, log_count: u32) -> Vec<ChargerId> {
+    let Some(listing) = &phone.listing else { return ChargerId::range(0..log_count).collect() };
+    let listed = listing.logs.list_logs().iter().chain(listing.absent_logs.list_logs()).copied();
+    // The upload may have brought enrolments.
+    let enrolled = ChargerId::range(phone.logs.len() as u32..log_count);
+    let logs = listed.chain(enrolled).chain(phone.needs.iter().map(|need| need.log));
+    let mut logs = Vec::from_iter(logs.filter(|log| log.0 < log_count));
+    logs.sort();
+    logs.dedup();
+    logs
+}
+
 impl Offer<'_> {
     /// `evidence` is what the phone still lacks of it. Returns the next `Gossip::own_cursor`.
     pub fn send_download(
@@ -47,7 +66,9 @@ impl Offer<'_> {
         time: i64,
     ) -> Option<u32> {
         let window_bytes = sender.get_window_bytes();
-        let policy = DownloadPolicy::select(phone, window_bytes, self.replica.list_logs().len());
+        let daily_bytes = self.gossip.ledger_growth.get_daily_bytes();
+        let policy = DownloadPolicy::select(phone, window_bytes, self.replica.list_logs().len(), daily_bytes);
+        let policy = if self.gossip.has_distant_valleys { policy.with_distant_valleys() } else { policy };
         if sender.count_remaining_bytes() < policy.untaken_entries_threshold.scale_bytes(window_bytes) {
             sender.send_message(&Message::Segments(self.gossip.encode_untaken_entries(self.replica)));
         }
@@ -70,23 +91,35 @@ impl Offer<'_> {
             sender.send_public_records(self.replica.get_directory(), &mut applied, budget_bytes);
             records.known.extend(applied.iter().flat_map(|run| old_applied.gaps(run)));
         }
-        self.send_records(&mut sender, phone, &mut records, salt, [policy.latest_records, policy.requested_records]);
+        let shares = [policy.latest_records, policy.requested_records];
+        self.send_records(&mut sender, phone, &mut records, salt, shares, policy.prefers_local_records);
         let floor_bytes = sender.count_remaining_bytes() - sender.allot_bytes(policy.branches);
         phone
             .requested_heads
             .iter()
             .for_each(|requested| self.send_requested_branch(&mut sender, requested, floor_bytes));
+        let signers = std::mem::take(&mut phone.statements);
         let positions = phone.checkpoints.as_deref().unwrap_or_default();
         let mut checkpoints = CheckpointQueue::new(self.checkpoints, positions, self.replica.get_directory(), salt);
-        let holds_entries = |log, length| (phone.get_log(log).start + 1..=phone.get_log(log).end).contains(&length);
-        checkpoints.send_checkpoints(&mut sender, LIMITS.checkpoints.scale_bytes(window_bytes), false, holds_entries);
+        let holds_entries = |log, length| {
+            let position = phone.get_log(log);
+            !position.is_skipped && (position.start + 1..=position.end).contains(&length)
+        };
+        match policy.certificates {
+            Some(share) => checkpoints.send_latest(&mut sender, share, holds_entries),
+            None => checkpoints.send_checkpoints(
+                &mut sender,
+                LIMITS.checkpoints.scale_bytes(window_bytes),
+                false,
+                holds_entries,
+            ),
+        }
 
-        let flight = self.consensus.get_statements().plan_download_flight(&phone.statements, salt, window_bytes, time);
         let (own_cursor, mut next_cursor) = (self.find_own_cursor(phone, window_bytes), None);
-        let (inventory, budget_bytes) =
-            (self.take_inventory(phone, own_cursor, salt), sender.allot_bytes(policy.latest_updates));
-        let mut statements = StatementQueue::new(flight, policy.statements.scale_bytes(budget_bytes))
-            .with_memo(self.replica.get_directory());
+        let inventory = self.take_inventory(phone, own_cursor, salt, policy.followed_weight);
+        let budget_bytes = sender.allot_bytes(policy.latest_updates);
+        let mut statements =
+            self.queue_statements((signers, phone.partition), &policy, (window_bytes, budget_bytes), salt, time);
         let groups = plan_download(&inventory, phone.partition, &policy, budget_bytes - statements.estimate_bytes());
         let mut sent_starts = vec![u32::MAX; inventory.logs.len()];
         sender.limit_bytes(budget_bytes, |sender| {
@@ -97,7 +130,7 @@ impl Offer<'_> {
             statements.send_budgeted(sender);
         });
         if let Some(share) = policy.further_records {
-            self.send_records(&mut sender, phone, &mut records, salt, [share; 2]);
+            self.send_records(&mut sender, phone, &mut records, salt, [share; 2], policy.prefers_local_records);
         }
         statements.add_budget(sender.allot_bytes(policy.statements));
         statements.send_budgeted(&mut sender);
@@ -123,6 +156,32 @@ impl Offer<'_> {
         }
         sender.finish();
         next_cursor.filter(|_| own_cursor.is_none())
+    }
+
+    /// `budget_bytes` are for the statements and the latest entries together.
+    fn queue_statements(
+        &self,
+        (mut signers, phone_partition): (Vec<StatementPosition>, u8),
+        policy: &DownloadPolicy,
+        (window_bytes, budget_bytes): (usize, usize),
+        salt: &Salt,
+        time: i64,
+    ) -> StatementQueue<'_> {
+        let (cache, directory) = (self.consensus.get_statements(), self.replica.get_directory());
+        let distant = policy.distant_statements.map(|share| {
+            let positions = StatementPosition::extract_distant_signers(&mut signers);
+            let weigh_signer = |signer: ChargerId| {
+                let partition = (signer.to_index() * 256 / directory.count_logs().max(1)) as u8;
+                if partition.wrapping_sub(phone_partition) < DISTANT_PARTITION_COUNT { u8::MAX } else { 1 }
+            };
+            (cache.plan_download_flight(&positions, salt, window_bytes, time, weigh_signer), share)
+        });
+        let flight = cache.plan_download_flight(&signers, salt, window_bytes, time, |_| 1);
+        let mut queue = StatementQueue::new(flight, policy.statements.scale_bytes(budget_bytes));
+        if let Some((flight, share)) = distant {
+            queue.append_flight(flight, share.scale_bytes(window_bytes));
+        }
+        queue.with_memo(directory)
     }
 
     /// Returns where the own log starts for a phone that holds none of it, if the unaccepted entries
@@ -174,13 +233,19 @@ impl Offer<'_> {
         })
     }
 
-    fn take_inventory(&self, phone: &Summary, own_cursor: Option<u32>, salt: &Salt) -> Inventory<'_> {
+    fn take_inventory(
+        &self,
+        phone: &Summary,
+        own_cursor: Option<u32>,
+        salt: &Salt,
+        followed_weight: usize,
+    ) -> Inventory<'_> {
         let (replica, valleys) = (self.replica, self.replica.get_directory().get_valleys());
-        let floors = self.list_authorization_floors();
+        let floors = self.prepare_floors();
         // A phone that holds nothing of a log has no fingerprint to compare.
         let find_tip = |position: LogPosition| if position.end > position.start { position.end } else { u32::MAX };
         let describe_log = |id: ChargerId| {
-            let (log, position, authorization_floor) = (replica.get_log(id), phone.get_log(id), floors[id]);
+            let (log, position, authorization_floor) = (replica.get_log(id), phone.get_log(id), floors.find_floor(id));
             let matches_tip = log
                 .get_chain()
                 .get_hash(find_tip(position))
@@ -195,13 +260,27 @@ impl Offer<'_> {
                 phone: if is_proved_fork { LogPosition::default() } else { position },
             }
         };
-        let ids = replica.prefetch_logs(ChargerId::range(0..replica.count_logs()), |id, _| {
-            ChainAccess::Hash(find_tip(phone.get_log(id)))
-        });
+        let (listed_logs, mut logs) =
+            (list_offered_logs(phone, replica.count_logs()), vec![LogOffer::default(); replica.list_logs().len()]);
+        let mut is_listed = vec![false; valleys.list_valleys().len()];
+        for id in
+            replica.prefetch_logs(listed_logs.iter().copied(), |id, _| ChainAccess::Hash(find_tip(phone.get_log(id))))
+        {
+            logs[id] = describe_log(id);
+            valleys.find_valley(id).into_iter().for_each(|valley| is_listed[usize::from(valley)] = true);
+        }
         let own_valley = replica.get_own_log().and_then(|id| valleys.find_valley(id));
+        let weigh_valley = |valley| match replica.get_valley_target(valley) {
+            ValleyState::Certified => 1,
+            _ if Some(valley) == own_valley => followed_weight * OWN_VALLEY_WEIGHT,
+            _ => followed_weight,
+        };
         let describe_valley = |committee: &crate::consensus::Committee| ValleyOffer {
-            logs: &valleys.get_valley(committee.get_valley()).logs,
-            is_own: Some(committee.get_valley()) == own_valley,
+            logs: match is_listed[usize::from(committee.get_valley())] {
+                true => &valleys.get_valley(committee.get_valley()).logs,
+                false => &[],
+            },
+            weight: weigh_valley(committee.get_valley()),
         };
         // A receipt leaves a phone with the log's end. Its need tells where the gap before that starts.
         let find_unique_start = |id| {
@@ -210,7 +289,8 @@ impl Offer<'_> {
             gap.map(|need| need.start).max(own_cursor).unwrap_or(0).max(claimed_length)
         };
         Inventory {
-            logs: ids.map(describe_log).collect(),
+            logs,
+            listed_logs,
             own_suffix: replica.get_own_log().map(|id| (id, find_unique_start(id))),
             valleys: self.consensus.list_committees().iter().map(describe_valley).collect(),
             recent_counts: self.gossip.arrivals.list_recent_counts(),
@@ -226,16 +306,19 @@ impl Offer<'_> {
         records: &mut PhoneRecords,
         salt: &Salt,
         shares: [Share; 2],
+        prefers_local: bool,
     ) {
         let read_record = |number| self.replica.borrow_record(number);
-        let latest = self.replica.list_latest_records(&phone.records);
+        let list_local = || prefers_local.then(|| self.gossip.local_records.list_numbers()).into_iter().flatten();
+        let latest = list_local().chain(self.replica.list_latest_records(&phone.records));
         sender.send_records(latest, read_record, &mut records.known, sender.allot_bytes(shares[0]));
         let mut cached = records.known.clone();
         phone.remove_evicted_records(&mut cached);
         let mut needed = Vec::from_iter(records.needed.intersection(self.replica.get_held_records()));
         let rotation = salt.select_index(needed.len());
         needed.rotate_left(rotation);
-        sender.send_records(needed.into_iter().flatten(), read_record, &mut cached, sender.allot_bytes(shares[1]));
+        let needed = list_local().filter(|number| records.needed.contains(number)).chain(needed.into_iter().flatten());
+        sender.send_records(needed, read_record, &mut cached, sender.allot_bytes(shares[1]));
         for run in Vec::from_iter(records.needed.intersection(&cached)) {
             records.needed.remove(run.clone());
             records.known.insert(run);

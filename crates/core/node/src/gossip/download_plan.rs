@@ -9,6 +9,8 @@ use cowbridge_sync::{LogPosition, NO_AUTHORIZATIONS, Piece, Summary};
 
 /// Sending this many more entries is cheaper than a start hash, and leaves the phone without a gap.
 const MAX_FILLED_GAP_LENGTH: u32 = 2;
+/// A tip of any age counts as recent if it is fewer entries behind than this. Where logs are quiet, phones come days apart.
+const MAX_RECENT_GAP_LENGTH: u32 = BLOCK_LENGTH;
 /// An entry that has just arrived has probably not reached the next charger. It is worth this many older ones.
 const RECENT_ENTRY_WEIGHT: usize = 20;
 /// Of one piece, only this many entries count towards its valley's rank, and only this many of them as recent. A flood
@@ -17,7 +19,6 @@ const MAX_RANKED_ENTRY_COUNT: usize = 256;
 const MAX_RECENT_ENTRY_COUNT: f32 = 64.0;
 /// The rank of a valley is its worth divided by a number from 1 to 1 plus this, by its distance from the phone's partition.
 const PARTITION_BIAS: usize = 8;
-const OWN_VALLEY_WEIGHT: usize = 2;
 
 /// What the node can send of one log.
 #[derive(Clone, Copy, Default)]
@@ -33,15 +34,17 @@ pub(super) struct LogOffer {
     pub phone: LogPosition,
 }
 
-/// The logs of one valley.
+/// The logs of one valley, or none if no log of it is listed.
 pub(super) struct ValleyOffer<'a> {
     pub logs: &'a [ChargerId],
-    pub is_own: bool,
+    /// A factor of its rank.
+    pub weight: usize,
 }
 
 pub(super) struct Inventory<'a> {
-    /// Indexed by log.
+    /// Indexed by log. All but the `listed_logs` offer nothing.
     pub logs: Vec<LogOffer>,
+    pub listed_logs: Vec<ChargerId>,
     /// The own log, and the first of its entries that may exist nowhere else.
     pub own_suffix: Option<(ChargerId, u32)>,
     pub valleys: Vec<ValleyOffer<'a>>,
@@ -99,12 +102,12 @@ fn order_pieces(
         let pieces = Vec::from_iter(logs.flat_map(&plan_log).flatten());
         let worth =
             compute_worth(&pieces, inventory.recent_counts) * valley_count / (valley_count + PARTITION_BIAS * index);
-        (Reverse(worth * if valley.is_own { OWN_VALLEY_WEIGHT } else { 1 }), pieces)
+        (Reverse(worth * valley.weight), pieces)
     };
     let valleys = inventory.valleys.iter().cycle().skip(usize::from(partition) * valley_count / 256).take(valley_count);
     let mut groups = Vec::from_iter(valleys.enumerate().map(plan_valley));
     groups.sort_by_key(|&(key, _)| key);
-    let forked_logs = ChargerId::range(0..inventory.logs.len() as u32).filter(|&log| is_forked(log));
+    let forked_logs = inventory.listed_logs.iter().copied().filter(|&log| is_forked(log));
     let leading_pieces = own_log.into_iter().chain(forked_logs).flat_map(&plan_log).flatten().collect();
     [leading_pieces].into_iter().chain(groups.into_iter().map(|(_, pieces)| pieces)).collect()
 }
@@ -129,7 +132,8 @@ pub(super) fn plan_download(
         let lengths = snapshots.get(depth).map_or(oldest_lengths, |&(_, lengths)| lengths);
         let start = lengths.get(log.to_index()).copied().unwrap_or(0);
         // A gap would make the phone's earlier entries useless to a charger that lags.
-        let is_tip_recent = oldest_lengths.get(log.to_index()).is_some_and(|&length| offer.phone.end >= length);
+        let is_tip_recent = oldest_lengths.get(log.to_index()).is_some_and(|&length| offer.phone.end >= length)
+            || (offer.phone.end > 0 && start.saturating_sub(offer.phone.end) < MAX_RECENT_GAP_LENGTH);
         let is_tip_within_reach =
             (depth == snapshots.len() || is_tip_recent) && offer.phone.end >= offer.end.saturating_sub(max_entry_count);
         let start = if is_tip_within_reach { start.min(offer.phone.end) } else { start }.min(offer.end);
@@ -147,8 +151,7 @@ pub(super) fn plan_download(
     };
     let estimate_bytes = |log, depth| plan_log(log, depth).iter().flatten().map(Piece::estimate_bytes).sum::<usize>();
     let fits = |&depth: &usize| {
-        ChargerId::range(0..inventory.logs.len() as u32).map(|log| estimate_bytes(log, depth)).sum::<usize>()
-            <= budget_bytes
+        inventory.listed_logs.iter().map(|&log| estimate_bytes(log, depth)).sum::<usize>() <= budget_bytes
     };
     let depth = match fits(&snapshots.len()) {
         true => snapshots.len(),
@@ -181,8 +184,10 @@ pub(super) fn plan_idle_entries(inventory: &Inventory, phone: &Summary, groups: 
     for log in groups.iter().flatten().map(|piece| piece.log).chain(phone.needs.iter().map(|need| need.log)) {
         is_planned.get_mut(log.to_index()).into_iter().for_each(|is_planned| *is_planned = true);
     }
-    let offers = ChargerId::enumerate(&inventory.logs)
-        .filter(|&(log, offer)| !is_planned[log] && offer.phone.start < offer.phone.end && offer.phone.end < offer.end);
+    let offers =
+        inventory.listed_logs.iter().map(|&log| (log, &inventory.logs[log])).filter(|&(log, offer)| {
+            !is_planned[log] && offer.phone.start < offer.phone.end && offer.phone.end < offer.end
+        });
     offers.flat_map(|(log, offer)| offer.plan_pieces(log, offer.phone.end, false)).flatten().collect()
 }
 
@@ -195,10 +200,17 @@ mod tests {
         let mut logs = vec![LogOffer { end: 30, ..LogOffer::default() }; 4];
         (logs[3].matches_tip, logs[3].phone.end) = (Some(false), 7);
         let valleys = [&[ChargerId(0), ChargerId(1)], &[ChargerId(2), ChargerId(3)]]
-            .map(|logs| ValleyOffer { logs, is_own: false })
+            .map(|logs| ValleyOffer { logs, weight: 1 })
             .into();
-        let inventory = Inventory { logs, own_suffix: None, valleys, recent_counts: &[], snapshots: Vec::new() };
-        let groups = plan_download(&inventory, 0, &DownloadPolicy::select(&Summary::default(), 100_000, 4), 100_000);
+        let inventory = Inventory {
+            logs,
+            listed_logs: ChargerId::range(0..4).collect(),
+            own_suffix: None,
+            valleys,
+            recent_counts: &[],
+            snapshots: Vec::new(),
+        };
+        let groups = plan_download(&inventory, 0, &DownloadPolicy::select(&Summary::default(), 100_000, 4, 0), 100_000);
         assert_eq!(groups[0], [Piece::expose_fork(ChargerId(3), 7)]);
         assert_eq!(Vec::from_iter(groups.concat().iter().map(|piece| piece.log)), [3, 0, 1, 2].map(ChargerId));
     }

@@ -5,6 +5,8 @@ mod arrivals;
 mod contact_rate;
 mod download;
 mod download_plan;
+mod ledger_growth;
+mod local_records;
 mod overdue;
 mod priority;
 mod scope;
@@ -12,7 +14,7 @@ mod shortfalls;
 mod summary;
 mod window_load;
 
-use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DecodeError, SegmentWriter, Side};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DecodeError, RecordNumber, SegmentWriter, Side};
 use cowbridge_storage::StorageError;
 use cowbridge_sync::policy::SIZES;
 use cowbridge_sync::{CheckpointCache, Salt, Shortfall, Summary};
@@ -20,6 +22,8 @@ use cowbridge_sync::{CheckpointCache, Salt, Shortfall, Summary};
 use self::arrivals::Arrivals;
 use self::contact_rate::ContactRate;
 pub(crate) use self::download::RequestedRecords;
+use self::ledger_growth::{LedgerGrowth, estimate_listed_bytes};
+use self::local_records::LocalRecords;
 use self::overdue::OverdueCheckpoint;
 pub(crate) use self::scope::ScopeSelector;
 use self::shortfalls::Shortfalls;
@@ -38,6 +42,10 @@ pub(crate) struct Gossip {
     arrivals: Arrivals,
     contact_rate: ContactRate,
     window_load: WindowLoad,
+    ledger_growth: LedgerGrowth,
+    /// The ledger is large, and the node holds the distant valleys as certified. So do the chargers around it.
+    pub has_distant_valleys: bool,
+    local_records: LocalRecords,
     /// Phones have reported holding the own entries below this length.
     taken_length: u32,
     /// Where the window of the last download has cut the own log, unless that download started at this cursor.
@@ -69,6 +77,9 @@ impl Gossip {
             contact_rate: ContactRate::default(),
             taken_length: 0,
             window_load: WindowLoad::default(),
+            ledger_growth: LedgerGrowth::default(),
+            has_distant_valleys: false,
+            local_records: LocalRecords::default(),
             own_cursor: None,
             contact_count: 0,
             shortfalls: Shortfalls::default(),
@@ -96,8 +107,9 @@ impl Gossip {
         self.contact_count += 1;
     }
 
-    /// A busy node has enough windows, and is worth too much as a relay to follow less.
     pub fn record_window(&mut self, window_bytes: usize, replica: &Replica) {
+        self.ledger_growth.record_window(window_bytes);
+        // A busy node's uploads are short only after a closure, and it is then worth too much as a relay to follow less.
         if !self.is_low_traffic() {
             self.window_load = WindowLoad::default();
             return;
@@ -108,10 +120,11 @@ impl Gossip {
     }
 
     /// Returns whether this contact exchanges checkpoints. While a day's arrivals exceed the window, their bytes delay
-    /// finality, so a busy node that keeps up spares most contacts. See `journal/lagging-chargers.md`.
+    /// finality, so a busy node that keeps up and follows all valleys spares most contacts. See `journal/lagging-chargers.md`.
     pub fn exchanges_checkpoints(&self, window_bytes: usize, replica: &Replica, salt: &Salt) -> bool {
         let max_entry_count = window_bytes / SIZES.operations_bytes;
         self.is_low_traffic()
+            || self.has_distant_valleys
             || self.arrivals.estimate_daily_count() <= max_entry_count
             || replica.count_lag_entries() as usize > max_entry_count
             || salt.derive_salt("checkpoint contact").select_index(CHECKPOINT_CONTACT_COUNT) == 0
@@ -124,6 +137,25 @@ impl Gossip {
 
     pub fn record_arrivals(&mut self, replica: &Replica, time: i64) {
         self.arrivals.record(replica, time);
+    }
+
+    pub fn measure_ledger_growth(&mut self, consensus: &Consensus, replica: &Replica, time: i64) {
+        self.ledger_growth.measure_arrivals(&self.arrivals, consensus.get_statements(), replica, time);
+    }
+
+    /// It must follow every change of the roster.
+    pub fn update_roster(&mut self, replica: &Replica) {
+        self.ledger_growth.set_listed_bytes(estimate_listed_bytes(replica.get_directory()));
+    }
+
+    /// Returns whether a day's entries exceed what a phone carries.
+    pub fn is_ledger_large(&self) -> bool {
+        self.ledger_growth.is_large()
+    }
+
+    /// Call it once the replica holds the record `number`.
+    pub fn note_record(&mut self, number: RecordNumber, consensus: &Consensus, replica: &Replica, time: i64) {
+        self.local_records.note_arrival(number, consensus, replica, time);
     }
 
     pub fn receive_shortfall(

@@ -19,8 +19,9 @@ pub(super) fn list_priority_logs(replica: &Replica, further_logs: &[ChargerId]) 
         matches!(notice.kind, crate::NoticeKind::IncomingTransfer { .. })
             && !replica.is_transfer_spendable(cowbridge_protocol::EntryId { log: *id, sequence: notice.sequence })
     });
-    let get_valley = |id| replica.get_directory().get_valleys().find_valley(id);
-    let neighbors = replica.list_log_ids().filter(|&id| get_valley(id) == get_valley(own_log));
+    let valleys = replica.get_directory().get_valleys();
+    let get_valley = |id| valleys.find_valley(id);
+    let neighbors = get_valley(own_log).into_iter().flat_map(|valley| &valleys.get_valley(valley).logs).copied();
     let logs = [own_log].into_iter().chain(sources.map(|(id, _)| id)).chain(neighbors);
     let mut selected = Vec::new();
     for id in logs.flat_map(|id| [Some(id), find_awaited_log(id)]).flatten().chain(further_logs.iter().copied()) {

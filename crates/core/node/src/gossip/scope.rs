@@ -133,7 +133,9 @@ impl<'a> ScopeSelector<'a> {
         for position in &summary.statements {
             if let Some(valley) = valleys.find_valley(position.signer) {
                 let (count, is_requested) = &mut interests[usize::from(valley)];
-                (*count, *is_requested) = (*count + 1, *is_requested || position.interest_age_hours == 0);
+                *count += 1;
+                *is_requested |= position.interest_age_hours == 0
+                    || (self.offer.gossip.has_distant_valleys && position.is_distant());
             }
         }
         let own_valley = voter.and_then(|id| valleys.find_valley(id));

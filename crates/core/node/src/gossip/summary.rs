@@ -46,12 +46,6 @@ impl Offer<'_> {
         AuthorizationFloors { offer: self, is_lagging_widely: OnceCell::new() }
     }
 
-    /// Returns the floor of every log.
-    pub(super) fn list_authorization_floors(&self) -> Vec<Option<u32>> {
-        let floors = self.prepare_floors();
-        ChargerId::range(0..self.replica.count_logs()).map(|id| floors.find_floor(id)).collect()
-    }
-
     /// Returns a function that gives the whole position of a log.
     pub fn prepare_positions(&self, salt: &Salt) -> impl Fn(ChargerId) -> LogPosition {
         let (floors, waiting_logs) = (self.prepare_floors(), BTreeSet::from_iter(self.replica.list_waiting_logs()));

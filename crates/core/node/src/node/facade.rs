@@ -244,7 +244,11 @@ impl Node {
         self.apply_key_changes(&records);
         self.replica.remove_unreadable_records(&mut records);
         let mut has_public_record = false;
-        for record in records.into_iter().filter(|record| self.replica.receive_record(record, time)) {
+        for record in records {
+            if !self.replica.receive_record(&record, time) {
+                continue;
+            }
+            self.gossip.note_record(record.value.number, &self.consensus, &self.replica, time);
             has_public_record |= !record.value.is_sealed;
             self.store.append_record(record);
         }

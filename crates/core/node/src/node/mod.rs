@@ -35,8 +35,8 @@ pub use self::outbox::{Durable, Outbox};
 pub use self::rates::{RateReader, UnreadableBlock};
 use self::reporting::Reporting;
 pub use self::status::{LogStatus, MemberStatus, NodeStatus};
-pub use self::valley_selection::DEFAULT_MAX_APPLIED_LOG_COUNT;
 use self::valley_selection::ValleySelector;
+pub use self::valley_selection::{DEFAULT_MAX_APPLIED_LOG_COUNT, DEFAULT_MIN_FOLLOWED_LOG_COUNT};
 pub use self::valley_status::{MissingEntryCause, ValleyStatus};
 pub use self::void_requests::{RequestCutoff, VoidRequests};
 use crate::checkpoints::Checkpoints;
@@ -179,12 +179,13 @@ impl Node {
 
     fn summarize(&mut self, salt: &Salt, time: i64) -> Summary {
         self.consensus.request_statements(&self.replica, time);
+        self.request_distant_statements(time);
         // A tip also moves by branches and by the guard's tail, and phones skip the blocks that the summary lists.
         for run in self.replica.get_out_of_order_blocks().list_runs() {
             self.begin_round().attach_blocks(run.log);
         }
         let summary = self.get_offer().summarize_replica(salt);
-        Summary { statements: self.consensus.summarize_statements(time, salt), ..summary }
+        Summary { statements: self.consensus.summarize_statements(&self.replica, time, salt), ..summary }
     }
 
     fn begin_round(&mut self) -> Round<'_> {

@@ -1,18 +1,21 @@
 //! Selects the state in which a charger holds each valley.
 //!
 //! It applies its own valley and those that it votes on. It applies further ones, nearest first, within a memory budget,
-//! unless its windows are so few that records compete with entries.
+//! unless its windows are so few that records compete with entries. It follows the others, unless the ledger is large or its
+//! own windows are too few.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_protocol::{ChargerId, LedgerFormat, ValleyIndex};
-use cowbridge_sync::Link;
+use cowbridge_sync::{Link, StatementPosition};
 
 use crate::replica::HORIZON_S;
 use crate::{Node, Replica, ValleyState};
 
 /// An applied log takes about 25 kB more than a followed one.
 pub const DEFAULT_MAX_APPLIED_LOG_COUNT: usize = 320;
+/// More than a cooperative of 1,800 chargers has, so that one of that size follows all valleys at any window.
+pub const DEFAULT_MIN_FOLLOWED_LOG_COUNT: usize = 2_560;
 /// A valley with entries enters or leaves the applied ones only after its reason has held this long, unless the node has
 /// to vote on it. Each promotion replays the valley's history.
 const CONVERSION_DELAY_S: u64 = HORIZON_S as u64;
@@ -27,6 +30,11 @@ struct ValleyLimits {
 
 pub(super) struct ValleySelector {
     max_applied_log_count: usize,
+    min_followed_log_count: usize,
+    /// The interest in the validators of the distant valleys, or `None` after a change of the states or the plans.
+    distant_signers: Option<Vec<StatementPosition>>,
+    /// The plan records that `distant_signers` accounts for.
+    plan_record_count: usize,
     /// By the name of the valley.
     forced_states: BTreeMap<String, ValleyState>,
     /// The configuration has changed, so the next selection takes effect without delay.
@@ -45,6 +53,9 @@ impl Default for ValleySelector {
     fn default() -> Self {
         Self {
             max_applied_log_count: DEFAULT_MAX_APPLIED_LOG_COUNT,
+            min_followed_log_count: DEFAULT_MIN_FOLLOWED_LOG_COUNT,
+            distant_signers: None,
+            plan_record_count: 0,
             forced_states: BTreeMap::new(),
             is_reconfigured: false,
             order: Vec::new(),
@@ -79,6 +90,13 @@ impl Node {
     pub fn set_max_applied_log_count(&mut self, count: usize) {
         if std::mem::replace(&mut self.valley_selector.max_applied_log_count, count) != count {
             self.valley_selector.is_reconfigured = true;
+            self.select_valley_states(None);
+        }
+    }
+
+    /// Sets how many of the nearest logs the charger follows or applies however fast the ledger grows.
+    pub fn set_min_followed_log_count(&mut self, count: usize) {
+        if std::mem::replace(&mut self.valley_selector.min_followed_log_count, count) != count {
             self.select_valley_states(None);
         }
     }
@@ -118,15 +136,45 @@ impl Node {
     /// Selects the states, and converts the logs unless the caller does.
     pub(super) fn update_valley_states(&mut self, time: i64) {
         self.select_valley_states(Some(time));
+        self.gossip.measure_ledger_growth(&self.consensus, &self.replica, time);
         self.replica.resume_conversions();
         while !self.valley_selector.is_conversion_deferred && self.replica.run_conversion_step() {}
+    }
+
+    /// The office finalizes and monitors every valley by its statements, so a busy charger relays those of the distant ones.
+    pub(super) fn request_distant_statements(&mut self, time: i64) {
+        if !self.gossip.has_distant_valleys || self.gossip.is_low_traffic() {
+            return;
+        }
+        let (replica, selector) = (&self.replica, &mut self.valley_selector);
+        let record_count = replica.get_directory().get_plans().count_records();
+        if std::mem::replace(&mut selector.plan_record_count, record_count) != record_count {
+            selector.distant_signers = None;
+        }
+        let positions = selector.distant_signers.get_or_insert_with(|| {
+            let committees = self.consensus.list_committees().iter();
+            let distant = committees.filter(|it| replica.get_valley_target(it.get_valley()) == ValleyState::Certified);
+            let signers = BTreeSet::from_iter(distant.flat_map(|it| it.get_federation().get_own_set().collect_nodes()));
+            let signers = signers.into_iter().filter(|&id| replica.get_directory().get_charger(id).is_some());
+            signers.map(StatementPosition::request_distant_signer).collect()
+        });
+        self.consensus.merge_interest(positions, &mut self.replica, time);
+    }
+
+    /// Returns how many logs a large ledger leaves followed or applied, if it has more.
+    fn find_near_log_count(&self) -> Option<usize> {
+        let count = self.valley_selector.min_followed_log_count.max(self.valley_selector.max_applied_log_count);
+        (self.gossip.is_ledger_large() && self.replica.count_logs() as usize > count).then_some(count)
     }
 
     fn compute_valley_limits(&self) -> ValleyLimits {
         let is_overloaded = self.gossip.is_low_traffic() && self.replica.count_lag_entries() > 0;
         ValleyLimits {
             max_applied_log_count: if is_overloaded { 0 } else { self.valley_selector.max_applied_log_count },
-            max_followed_log_count: self.gossip.find_max_followed_count(&self.replica),
+            max_followed_log_count: self
+                .gossip
+                .find_max_followed_count(&self.replica)
+                .min(self.find_near_log_count().unwrap_or(usize::MAX)),
         }
     }
 
@@ -157,6 +205,9 @@ impl Node {
     pub(super) fn select_valley_states(&mut self, time: Option<i64>) {
         let Some(own_log) = self.replica.get_own_log() else { return };
         let (is_first_selection, has_new_logs) = (self.valley_selector.order.is_empty(), self.update_valley_order());
+        if has_new_logs {
+            self.gossip.update_roster(&self.replica);
+        }
         let (directory, limits) = (self.replica.get_directory(), self.compute_valley_limits());
         // Any other valley needs the quorum sets in statements to judge a certificate.
         let valleys = directory.get_valleys().list_valleys().take(self.consensus.list_committees().len());
@@ -202,8 +253,11 @@ impl Node {
             targets.push((valley, if is_delayed { current } else { selected }));
         }
         selector.is_reconfigured = false;
+        self.gossip.has_distant_valleys =
+            self.find_near_log_count().is_some() && targets.iter().any(|&(_, target)| target == ValleyState::Certified);
         for (valley, target) in targets {
             if has_new_logs || target != self.replica.get_valley_target(valley) {
+                self.valley_selector.distant_signers = None;
                 self.replica.set_valley_target(valley, target);
             }
         }

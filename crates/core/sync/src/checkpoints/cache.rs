@@ -29,6 +29,8 @@ pub struct ValleyCheckpoints {
     /// In ascending order of round. Each outranks `certificate`.
     proposals: Vec<Certificate>,
     pub transfers: HeldTransfers,
+    /// At a charger, it is greatest in the valley whose certificate has changed last.
+    pub arrival_index: u64,
 }
 
 /// A verified update, merged with the held copy of its checkpoint.
@@ -122,8 +124,12 @@ pub struct CheckpointCache {
 
 impl CheckpointCache {
     pub fn get_valley(&self, valley: ValleyIndex) -> &ValleyCheckpoints {
-        static EMPTY: ValleyCheckpoints =
-            ValleyCheckpoints { certificate: None, proposals: Vec::new(), transfers: HeldTransfers::EMPTY };
+        static EMPTY: ValleyCheckpoints = ValleyCheckpoints {
+            certificate: None,
+            proposals: Vec::new(),
+            transfers: HeldTransfers::EMPTY,
+            arrival_index: 0,
+        };
         self.valleys.get(&valley).unwrap_or(&EMPTY)
     }
 

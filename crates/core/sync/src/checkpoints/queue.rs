@@ -9,7 +9,7 @@ use super::{
     CheckpointCache, CheckpointId, CheckpointPosition, CheckpointSubject, CheckpointUpdate, HeldCheckpoint,
     TransferUpdate, ValleyCheckpoints,
 };
-use crate::policy::{LIMITS, SIZES};
+use crate::policy::{LIMITS, SIZES, Share};
 use crate::{Message, Salt, Sender};
 
 /// A certificate is *overdue* once the entries that it adds are this many times its size.
@@ -29,6 +29,8 @@ struct QueuedValley {
     valley: ValleyIndex,
     /// The entries that the certificate adds to the peer's.
     lead_entry_count: u64,
+    /// See [`ValleyCheckpoints::arrival_index`].
+    arrival_index: u64,
     /// The certificate, if there is one, is the first.
     checkpoints: Vec<QueuedCheckpoint>,
     /// With any log of the valley, and the lag of the peer's list.
@@ -137,6 +139,7 @@ impl QueuedValley {
             checkpoints: items.filter_map(|item| QueuedCheckpoint::new(item, position, directory, salt)).collect(),
             transfers: select_list(),
             valley,
+            arrival_index: held.arrival_index,
             lead_entry_count: held.get_rank().entry_count.saturating_sub(position.rank.unwrap_or_default().entry_count),
         }
     }
@@ -205,6 +208,20 @@ impl CheckpointQueue {
         sender.limit_bytes(LIMITS.certificates.scale_bytes(sender.get_window_bytes()), |sender| {
             selected.iter_mut().for_each(|queued| queued.send_certificate(sender, &holds_entries));
             selected.iter_mut().for_each(|queued| queued.send_transfers(sender));
+        });
+    }
+
+    /// Sends the valleys with proposals, and then the certificates that arrived last, which the next charger is likeliest to
+    /// lack, within `share` of the window. A whole transfer list is far larger than its certificate, so the lists follow all.
+    pub fn send_latest(&mut self, sender: &mut Sender, share: Share, holds_entries: impl Fn(ChargerId, u32) -> bool) {
+        self.0.sort_by_key(|queued| (queued.checkpoints.iter().all(|it| it.is_whole), Reverse(queued.arrival_index)));
+        sender.limit_bytes(share.scale_bytes(sender.get_window_bytes()), |sender| {
+            for valley in &mut self.0 {
+                valley.checkpoints.retain(|checkpoint| !checkpoint.send_update(sender, false, &holds_entries));
+            }
+        });
+        sender.limit_bytes(LIMITS.transfer_lists.scale_bytes(sender.get_window_bytes()), |sender| {
+            self.0.iter_mut().for_each(|valley| valley.send_transfers(sender));
         });
     }
 

@@ -28,8 +28,8 @@ impl SavedInterest {
     }
 
     /// Returns the payload of the next frame, or `None` if nothing has changed.
-    pub fn take_changes(&mut self, statements: &mut StatementCache, time: i64) -> Option<Vec<u8>> {
-        let mut positions = statements.summarize(time, &Salt::default());
+    pub fn take_changes(&mut self, statements: &StatementCache, time: i64) -> Option<Vec<u8>> {
+        let mut positions = statements.list_positions(time, &Salt::default());
         positions.retain(|position| self.renew_position(position, time));
         positions.iter_mut().for_each(|position| (position.counter, position.fingerprint) = (0, 0));
         (!positions.is_empty()).then(|| encode(&(time, positions)))

@@ -162,7 +162,7 @@ impl Partition {
                 if is_rewrite {
                     baseline.interest = SavedInterest::default();
                 }
-                baseline.interest.take_changes(&mut relay.statements, relay.store.save_time)
+                baseline.interest.take_changes(&relay.statements, relay.store.save_time)
             }
             Self::Visits => {
                 let saved = std::mem::replace(&mut baseline.visits, relay.visits.clone());

@@ -115,13 +115,23 @@ fn short_download_exposes_a_fork_in_any_valley() {
 
 #[test]
 fn short_download_continues_the_phones_tips_from_two_days_ago() {
+    assert_tips_continue(9, 7);
+}
+
+#[test]
+fn short_download_continues_the_tips_of_quiet_logs_from_a_week_ago() {
+    assert_tips_continue(29, 2);
+}
+
+/// The phone's last visit was after the first of `round_count` deliveries of `entry_count` entries per log.
+fn assert_tips_continue(round_count: u32, entry_count: u32) {
     let (mut cooperative, mut phone) =
         (Cooperative::new(&FOUNDING), FOUNDING.create_phone(DriverId(10), &MemoryDisk::new()));
     let mut branches = Vec::from_iter(ChargerId::range(2..SOURCE.0).map(|log| Branch::new(&FOUNDING, log)));
     cooperative.send_courier(SOURCE);
-    for round in 0..9 {
+    for round in 0..round_count {
         let extend_branch = |branch: &mut Branch| {
-            (0..7).for_each(|_| branch.append_payment(DriverId(0), 100, DriverId(0)));
+            (0..entry_count).for_each(|_| branch.append_payment(DriverId(0), 100, DriverId(0)));
             Message::Segments(branch.encode())
         };
         upload_messages(&mut cooperative, SOURCE, branches.iter_mut().map(extend_branch).collect());
@@ -132,7 +142,8 @@ fn short_download_continues_the_phones_tips_from_two_days_ago() {
     visit_charger(&mut cooperative, &mut phone, SOURCE, SHORT_WINDOW_BYTES);
     visit_charger(&mut cooperative, &mut phone, ChargerId(0), DEFAULT_WINDOW_BYTES);
     let replica = cooperative.machines[0].get_node().get_replica();
-    let complete_count = ChargerId::range(2..SOURCE.0).filter(|&log| replica.get_held_length(log) == 9 * 7).count();
+    let complete_count =
+        ChargerId::range(2..SOURCE.0).filter(|&log| replica.get_held_length(log) == round_count * entry_count).count();
     assert!((2..branches.len()).contains(&complete_count), "complete_count={complete_count}");
 }
 

@@ -15,6 +15,7 @@ mod compaction;
 mod credit;
 mod credit_movement;
 mod disks;
+mod distant_valleys;
 mod double_votes;
 mod download_order;
 mod durability;

@@ -130,6 +130,22 @@ fn final_retired_logs_cost_a_statement_little() {
 }
 
 #[test]
+fn relayed_statements_take_memory_in_proportion_to_the_roster() {
+    static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(1_500));
+    let (quorum_set, mut cache) = (&QuorumSet::new_flat(1, [ChargerId(0)]), StatementCache::default());
+    cache.merge_interest(&Vec::from_iter(ChargerId::range(0..1_500).map(StatementPosition::request_signer)), 0);
+    let claims = &[[Some(Claim { length: 1, hash: [0; 32] }); 2]; 270];
+    for signer in ChargerId::range(0..1_500) {
+        cache.insert(&FOUNDING.sign_statement(&UniformDraft { signer, counter: 1, quorum_set, claims, singles: &[] }));
+    }
+    for (log_count, expected_counts) in [(5_400, 1_500..1_501), (1_800, 500..1_000)] {
+        let positions = cache.summarize(log_count, 60, &Salt::default());
+        let held_count = positions.iter().filter(|position| position.counter > 0).count();
+        assert!(expected_counts.contains(&held_count), "log_count={log_count}, held_count={held_count}");
+    }
+}
+
+#[test]
 fn statements_with_incompressible_lengths_take_a_bounded_share_of_a_window() {
     static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(1_800));
     let (quorum_set, mut cache) = (&QuorumSet::new_flat(1, [ChargerId(0)]), StatementCache::default());
