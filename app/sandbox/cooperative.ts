@@ -82,6 +82,12 @@ export interface Topology {
   getNamespace: (processName: string) => string;
 }
 
+export interface VoucherBatch {
+  batch: string;
+  sheetPath: string;
+  vouchers: { code: string; url: string }[];
+}
+
 export class Cooperative {
   readonly chargerAddresses = new Map<string, string>();
   officeAddress = "";
@@ -232,6 +238,20 @@ export class Cooperative {
   addPayment(memberId: string, amount: string): Promise<void> {
     const row = `transfer-${++this.paymentCount},${memberId},${amount}`;
     return this.importTable("payments", ["reference,member_id,amount", row]);
+  }
+
+  /** Issues vouchers of CHF 20.00, and writes their sheet to `sheetPath`. */
+  async issueVouchers(charger: string, count: number): Promise<VoucherBatch> {
+    const options = ["--seller=Village Shop", `--count=${count}`, "--value=20.00", "--commission-percent=5"];
+    const { batch } = await this.runOffice<{ batch: string }>("vouchers", "issue", charger, ...options);
+    const [sheetPath, csvPath] = [join(this.directory, `${batch}.html`), join(this.directory, `${batch}.csv`)];
+    for (const path of [sheetPath, csvPath]) await this.runOffice("vouchers", "print", batch, "--output", path);
+    const rows = (await readFile(csvPath, "utf8"))
+      .trim()
+      .split(/\r?\n/)
+      .slice(1)
+      .map((line) => line.split(","));
+    return { batch, sheetPath, vouchers: rows.map((cells) => ({ code: cells.at(-2)!, url: cells.at(-1)! })) };
   }
 
   /** Returns the link that opens the app with the member's code. */

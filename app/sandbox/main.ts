@@ -25,6 +25,7 @@ async function runSandbox(cooperative: Cooperative): Promise<void> {
   await cooperative.start();
   await cooperative.addMember(MEMBER_ID, "Example Member");
   await cooperative.addPayment(MEMBER_ID, PAYMENT_AMOUNT);
+  const { sheetPath, vouchers } = await cooperative.issueVouchers("Mountain Inn", 5);
   const password = await readFile(join(cooperative.directory, "office/console-password"), "utf8");
   console.log(`An office, four chargers with simulated stations, and two couriers are running in ${cooperative.directory}.
 
@@ -33,6 +34,9 @@ ${/^Console: \S+/m.exec(cooperative.officeOutput)![0]} (login treasurer, passwor
 
 Open the app in Chrome or Chromium, and join. CHF ${PAYMENT_AMOUNT} is waiting for you.
 There is no Wi-Fi to join: tap a charger, then "Charge here", and use connector 1 or 2.
+The village shop sells vouchers for Mountain Inn: ${sheetPath}
+Add the code ${vouchers[0]!.code} under "Add credit", or be a guest in a private window:
+${vouchers[1]!.url}
 Press Enter to book another bank transfer, or Ctrl+C to stop and delete everything.`);
   const bookPayments = async (): Promise<void> => {
     const lines = createInterface(process.stdin)[Symbol.asyncIterator]();

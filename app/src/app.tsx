@@ -7,6 +7,7 @@ import { route } from "./router";
 import { AccountScreen } from "./screens/account";
 import { ChargerScreen, ChargersScreen } from "./screens/chargers";
 import { FailureScreen } from "./screens/failure";
+import { GuestAccountScreen } from "./screens/guest-account";
 import { HomeScreen } from "./screens/home";
 import { PayScreen } from "./screens/pay";
 import { ReceiptScreen, ReceiptsScreen } from "./screens/receipts";
@@ -15,6 +16,7 @@ import { ScanScreen } from "./screens/scan";
 import { TopUpScreen } from "./screens/top-up";
 import { PlanScreen, TripsScreen } from "./screens/trips";
 import { UsualChargersScreen } from "./screens/usual-chargers";
+import { VoucherScreen } from "./screens/voucher";
 import { RecoveryScreen, WelcomeScreen } from "./screens/welcome";
 import { markReceiptSeen } from "./sessions";
 import { fatalError, profile, snapshot, wallet } from "./state";
@@ -31,6 +33,7 @@ const SCREENS = new Map<string, [screen: FunctionComponent, tab: string]>([
   ["/scan", [ScanScreen, "/"]],
   ["/charge", [PayScreen, "/"]],
   ["/top-up", [TopUpScreen, "/"]],
+  ["/voucher", [VoucherScreen, "/"]],
   ["/chargers", [ChargersScreen, "/chargers"]],
   ["/charger", [ChargerScreen, "/chargers"]],
   ["/trips", [TripsScreen, "/trips"]],
@@ -39,6 +42,13 @@ const SCREENS = new Map<string, [screen: FunctionComponent, tab: string]>([
   ["/receipt", [ReceiptScreen, "/receipts"]],
   ["/account", [AccountScreen, "/account"]],
   ["/usual-chargers", [UsualChargersScreen, "/account"]],
+]);
+
+/** A guest's credit comes only from vouchers, and never moves. */
+const GUEST_SCREENS = new Map<string, [screen: FunctionComponent, tab: string]>([
+  ...[...SCREENS].filter(([, [, tab]]) => tab !== "/trips" && tab !== "/account"),
+  ["/top-up", [VoucherScreen, "/"]],
+  ["/account", [GuestAccountScreen, "/account"]],
 ]);
 
 export function App(): VNode {
@@ -51,18 +61,20 @@ export function App(): VNode {
   );
   if (fatalError.value) return <FailureScreen error={fatalError.value} />;
   if (!snapshot.value) return <img class="splash" src="/icon.svg" alt="Cowbridge is starting" />;
+  if (!wallet.value?.isEnrolled && path === "/voucher") return <VoucherScreen key={String(parameters)} />;
   if (!wallet.value?.isEnrolled || path === "/join" || path === "/recover") {
     return path === "/recover" ? <RecoveryScreen /> : <WelcomeScreen key={parameters.get("code")} />;
   }
-  if (!profile.value.usualChargers && !profile.value.isRevoked) return <UsualChargersScreen />;
-  const [RoutedScreen, currentTab] = SCREENS.get(path) ?? [HomeScreen, "/"];
+  const { isGuest } = wallet.value;
+  if (!isGuest && !profile.value.usualChargers && !profile.value.isRevoked) return <UsualChargersScreen />;
+  const [RoutedScreen, currentTab] = (isGuest ? GUEST_SCREENS : SCREENS).get(path) ?? [HomeScreen, "/"];
   const needsKey = currentTab !== "/receipts" && path !== "/account";
   const Screen = profile.value.isRevoked && needsKey ? RevokedScreen : RoutedScreen;
   return (
     <>
       <Screen key={`${path}?${parameters}`} />
       <nav aria-label="Main">
-        {TABS.map((tab) => (
+        {TABS.filter((tab) => !isGuest || tab.path !== "/trips").map((tab) => (
           <a key={tab.path} href={`#${tab.path}`} aria-current={tab.path === currentTab ? "page" : undefined}>
             <tab.Icon />
             {tab.label}

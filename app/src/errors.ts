@@ -18,6 +18,11 @@ const MESSAGES = {
   InvalidBackup:
     "This file is not a Cowbridge backup, or it is damaged or of another cooperative. Choose another file.",
   OutdatedBackup: "This phone already holds this account, and the backup has nothing newer. Nothing has changed.",
+  InvalidVoucher: "This is not a voucher code. Check each of its 20 characters.",
+  ForeignVoucher: "This voucher is from another cooperative, or its QR code is damaged. Try typing its code.",
+  TooManyVouchers: "This phone holds too many vouchers that are not redeemed. Redeem or remove one first.",
+  GuestCreditUnsaved:
+    "This would take your guest credit off this phone. Use it up first, or save a backup of it under Account.",
   StorageFull: "Your phone's storage is full. Free some space and try again. Your credit is safe.",
   StorageFailed: "The app cannot use this phone's storage. Free some space if it is full, and open the app again.",
   StorageCleared: "Your browser has deleted the app's data.",

@@ -11,7 +11,7 @@
 import { requireBrowserFeatures } from "./browser-features";
 import { AppError, hasCode } from "./errors";
 import { fetchAccount, fetchApi, fetchBytes, findRevocation, lockAccount } from "./member-api";
-import { profile, refreshState, updateProfile, worker } from "./state";
+import { profile, refreshState, updateProfile, wallet, worker } from "./state";
 import type { Bytes } from "./types";
 
 /** A backup of a full-size cooperative has about 0.15 MB. */
@@ -40,6 +40,12 @@ export async function expireRecoveryCode(): Promise<void> {
 /** Asks the browser not to evict the wallet. Most grant that only to an installed app. */
 export function requestPersistence(): Promise<boolean> {
   return navigator.storage.persist();
+}
+
+/** Nobody can give a guest their credit again, so only a backup lets another account replace it. */
+function requireGuestBackup(): void {
+  const hasGuestCredit = wallet.value?.isGuest && wallet.value.totalWh > 0;
+  if (hasGuestCredit && !profile.value.backupTime) throw new AppError("GuestCreditUnsaved");
 }
 
 async function storeNextKey(nextRecoveryCode?: string): Promise<Bytes> {
@@ -80,6 +86,7 @@ export function joinCooperative(text: string): Promise<void> {
   const invitationCode = (/code(?:=|%3D)([\w-]+)/i.exec(text) ?? /\b(\w{4}(?:-\w{4}){3})\b/.exec(text))?.[1] ?? text;
   return lockAccount(async () => {
     requireBrowserFeatures();
+    requireGuestBackup();
     try {
       if (!(await finishKeyChange())) {
         const nextKey = await storeNextKey(profile.value.nextRecoveryCode ?? generateRecoveryCode());
@@ -116,6 +123,7 @@ export function revokeOtherPhones(recoveryCode: string): Promise<void> {
 export function restoreBackup(file: File): Promise<void> {
   return lockAccount(async () => {
     if (file.size > MAX_BACKUP_BYTES) throw new AppError("InvalidBackup");
+    requireGuestBackup();
     await worker.restoreWallet(new Uint8Array(await file.arrayBuffer()), file.lastModified / 1000);
     await refreshState();
     void requestPersistence();

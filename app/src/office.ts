@@ -24,6 +24,8 @@ const RELAY_INTERVAL_S = 6 * 3_600;
 
 const MAX_RESERVE_REQUEST_COUNT = 3;
 
+const isMember = computed(() => wallet.value?.isEnrolled && !wallet.value.isGuest);
+
 /** Credit that has arrived since the driver last dismissed the notice. */
 export const arrivedWh = signal(0);
 
@@ -52,7 +54,7 @@ async function requestAccount(collectedWh: number): Promise<number> {
 async function collectCredit(): Promise<void> {
   await expireRecoveryCode();
   await finishKeyChange();
-  if (!wallet.value?.isEnrolled) return;
+  if (!isMember.value) return;
   try {
     const uncollectedWh = await requestAccount(0);
     await worker.recordOnlineContact();
@@ -115,7 +117,7 @@ async function sendTripNeeds(): Promise<void> {
 async function relayUpdates(): Promise<void> {
   const { hasUpdatesForOffice, isOfficeRelayDisabled, officeRelayTime = 0 } = profile.value;
   const isDownloadDue = Math.abs(Date.now() / 1000 - officeRelayTime) >= RELAY_INTERVAL_S;
-  if (isOfficeRelayDisabled || !wallet.value?.isEnrolled || !(hasUpdatesForOffice || isDownloadDue)) return;
+  if (isOfficeRelayDisabled || !isMember.value || !(hasUpdatesForOffice || isDownloadDue)) return;
   await loadCache();
   const credentials = await signRequest(0);
   if (isContactRunning.value) return;
@@ -154,7 +156,7 @@ export function syncWithOffice(): Promise<void> {
 
 /** Being offline is normal, so this reports nothing. */
 function runInBackground(sync: () => Promise<void>): void {
-  const hasKey = wallet.value?.isEnrolled || profile.value.nextKey;
+  const hasKey = isMember.value || profile.value.nextKey;
   if (hasKey && !document.hidden && !fatalError.value) sync().catch(() => undefined);
 }
 

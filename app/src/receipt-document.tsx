@@ -4,7 +4,7 @@ import { render, type VNode } from "preact";
 import { saveFile } from "./files";
 import { formatCost, formatExactEnergy, formatMoney, formatTime, isCostBooked, joinDetails } from "./format";
 import "./receipt-document.css";
-import { type BookedReceipt, getCharger, profile } from "./state";
+import { type BookedReceipt, getCharger, profile, wallet } from "./state";
 
 export const STATUS_LABELS = {
   pending: "Being confirmed",
@@ -88,7 +88,10 @@ export function listTotalFields(receipts: BookedReceipt[]): Field[] {
     ["Energy", formatExactEnergy(sumAmounts(ended, "deliveredWh"))],
     ["Total", formatMoney(sumAmounts(ended, "amountMinor"))],
     ...listVatFields(ended),
-    ["Not booked by the office yet", unbookedCount > 0 && `${unbookedCount} of ${ended.length}`],
+    [
+      "Not booked by the office yet",
+      unbookedCount > 0 && !wallet.value?.isGuest && `${unbookedCount} of ${ended.length}`,
+    ],
     ["Not in the total", ended.length < receipts.length && `${receipts.length - ended.length} unfinished or disputed`],
   ]);
 }
@@ -100,7 +103,7 @@ export function buildReceiptSection(receipt: BookedReceipt): Section {
     fields: omitEmptyFields([
       ["Member", account && `${account.name} (${account.memberId})`],
       ...listReceiptFields(receipt),
-      ["Paid with", "Prepaid credit"],
+      ["Paid with", wallet.value?.isGuest ? "Voucher" : "Prepaid credit"],
       receipt.encoded ? ["Signed by the charger", receipt.encoded] : ["Source", "The cooperative's books"],
     ]),
   };

@@ -16,7 +16,15 @@ export interface Cooperative {
 
 /** A profile that an earlier release has stored may lack these, until the next answer from the office. */
 type LaterField =
-  "credit" | "payments" | "chargebackMinor" | "forgivenDebts" | "creditInDoubt" | "owedCredits" | "sellers" | "sites";
+  | "credit"
+  | "payments"
+  | "chargebackMinor"
+  | "forgivenDebts"
+  | "creditInDoubt"
+  | "owedCredits"
+  | "sellers"
+  | "sites"
+  | "voucherHashes";
 
 export type Account = Omit<MemberAccount, LaterField> & Partial<Pick<MemberAccount, LaterField>>;
 

@@ -126,9 +126,11 @@ export function ChargerScreen(): VNode {
       <a class="button primary" href={buildHref("/charge", { charger: charger.name })}>
         <Zap /> Charge here
       </a>
-      <a class="button" href={buildHref("/plan", { charger: charger.name })}>
-        <Route /> Plan a stop here
-      </a>
+      {!wallet.value!.isGuest && (
+        <a class="button" href={buildHref("/plan", { charger: charger.name })}>
+          <Route /> Plan a stop here
+        </a>
+      )}
       {charger.position && (
         <a class="button" href={`geo:${charger.position.map((degrees) => degrees.toFixed(5)).join(",")}`}>
           <Navigation /> Open in your map app

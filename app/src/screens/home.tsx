@@ -6,6 +6,7 @@ import { MaintenanceNotices, UrgentNotices } from "../components/notices";
 import { RelayButton } from "../components/relay";
 import { ReserveRow } from "../components/reserve";
 import { RelocationNotices } from "../components/transfers";
+import { PendingVoucherNotices } from "../components/vouchers";
 import { formatBalanceValue, formatEnergy, formatTime, joinDetails } from "../format";
 import { runningReceipts } from "../sessions";
 import { formatReceiptKey, profile, strandedCredit, sumCredit, wallet } from "../state";
@@ -14,7 +15,7 @@ import { SessionRow } from "./session";
 const SHOWN_CHARGER_COUNT = 3;
 
 export function HomeScreen(): VNode {
-  const { totalWh, available, inTransit, reserveWh, debts, reportTime } = wallet.value!;
+  const { totalWh, available, inTransit, reserveWh, debts, reportTime, isGuest } = wallet.value!;
   const { replaceable, inDoubt } = strandedCredit.value;
   const updateTime = Math.max(reportTime ?? 0, profile.value.officeTime ?? 0);
   return (
@@ -42,6 +43,7 @@ export function HomeScreen(): VNode {
         </div>
       </section>
       <UrgentNotices />
+      <PendingVoucherNotices />
       {runningReceipts.value.map((receipt) => (
         <SessionRow key={formatReceiptKey(receipt)} receipt={receipt} />
       ))}
@@ -60,7 +62,9 @@ export function HomeScreen(): VNode {
             ? "Your credit is on its way. New credit can be used at once."
             : reserveWh > 0
               ? "Your credit is at the office. Plan a stop, or open the app with internet at a charger."
-              : "Add credit by bank transfer. It appears here by itself."}
+              : isGuest
+                ? "Buy a voucher, and redeem it at its charger."
+                : "Add credit by bank transfer. It appears here by itself."}
         </EmptyState>
       )}
       <TransitList transits={inTransit} />

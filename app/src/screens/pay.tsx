@@ -11,6 +11,7 @@ import { Label, Notice, Screen, Spinner } from "../components/layout";
 import { UnconfirmedPayments } from "../components/notices";
 import { SendReserveButton } from "../components/reserve";
 import { hasUnsentCredit } from "../components/transfers";
+import { VoucherAnswers } from "../components/vouchers";
 import { AppError } from "../errors";
 import { formatDay, formatEnergy, joinDetails } from "../format";
 import { replaceRoute, route } from "../router";
@@ -24,8 +25,13 @@ import { SessionRow } from "./session";
 
 const DEFAULT_AMOUNT_WH = 20_000;
 
-function PaymentForm(props: { charger: Charger; hasReport: boolean; onPay: () => void }): VNode {
-  const { charger, hasReport, onPay } = props;
+function PaymentForm(props: {
+  charger: Charger;
+  hasReport: boolean;
+  voucherCodes: string[];
+  onPay: () => void;
+}): VNode {
+  const { charger, hasReport, voucherCodes, onPay } = props;
   const availableWh = sumCredit(wallet.value?.available, charger.id);
   const inTransitWh = sumCredit(wallet.value?.inTransit, charger.id);
   const suggestedWh = Math.max(receipts.value[0]?.paidWh ?? 0, DEFAULT_AMOUNT_WH);
@@ -62,7 +68,13 @@ function PaymentForm(props: { charger: Charger; hasReport: boolean; onPay: () =>
       <p class="connected">
         <Wifi size={18} /> {joinDetails("Connected", hasReport && `${formatEnergy(availableWh)} ready here`)}
       </p>
-      {!hasReport && (
+      <VoucherAnswers charger={charger.id} codes={voucherCodes} />
+      {!hasReport && wallet.value!.isGuest && (
+        <Notice kind="info" title="You have no credit at this charger">
+          <a href="#/voucher">Add a voucher that names it.</a>
+        </Notice>
+      )}
+      {!hasReport && !wallet.value!.isGuest && (
         <Notice kind="warning" title="The charger has confirmed no credit">
           It does not accept this phone, or is out of use. Try to pay to learn which: a refusal costs nothing.
         </Notice>
@@ -91,7 +103,7 @@ function PaymentForm(props: { charger: Charger; hasReport: boolean; onPay: () =>
             costs nothing.
           </Notice>
         )}
-        {(amountWh ?? 0) > availableWh && !pay.isRunning && (
+        {(amountWh ?? 0) > availableWh && !pay.isRunning && !wallet.value!.isGuest && (
           <Notice kind="warning">
             That is more than you have at this charger. You get what is here, and more only if it can give an advance.
           </Notice>
@@ -131,6 +143,7 @@ export function PayScreen(): VNode {
   const name = route.value.parameters.get("charger");
   const charger = useSignal<Charger | undefined>(undefined);
   const hasReport = useSignal(false);
+  const voucherCodes = useSignal(wallet.value!.vouchers.filter((it) => it.isPending).map((it) => it.code));
   const connect = useAction(async () => {
     const outcome = await queryCharger(findCharger(name)?.id);
     const connected = getCharger(outcome.charger!);
@@ -150,7 +163,15 @@ export function PayScreen(): VNode {
   if (charger.value && sessions.length > 0 && !isConfirmed.value) {
     return <SecondPaymentPrompt charger={charger.value} sessions={sessions} onConfirm={confirmPayment} />;
   }
-  if (charger.value) return <PaymentForm charger={charger.value} hasReport={hasReport.value} onPay={confirmPayment} />;
+  if (charger.value)
+    return (
+      <PaymentForm
+        charger={charger.value}
+        hasReport={hasReport.value}
+        voucherCodes={voucherCodes.value}
+        onPay={confirmPayment}
+      />
+    );
   return (
     <Screen title={name ?? "Charge"} backHref="#/">
       {connect.errorNotice ?? <Spinner>Connecting to the charger…</Spinner>}

@@ -100,6 +100,7 @@ export function RefusalScreen(props: {
     : (EXPLANATIONS[outcome.refusal ?? ""] ?? OUT_OF_SERVICE);
   const canOthersServe = cause === "credit" || cause === "charger";
   const nearest = canOthersServe ? outcome.nearestCredit.slice(0, SHOWN_CHARGER_COUNT) : [];
+  const canSendCredit = nearest.length > 0 && !wallet.value!.isGuest;
   return (
     <Screen title="Not started" backHref="#/">
       <Notice kind="error" title={title}>
@@ -124,11 +125,8 @@ export function RefusalScreen(props: {
         </p>
       )}
       {(cause === "credit" || cause === "balance") && (
-        <a
-          class="button primary"
-          href={nearest.length > 0 ? buildHref("/plan", { charger: charger.name }) : "#/top-up"}
-        >
-          {nearest.length > 0 ? "Send credit here for next time" : "Add credit"}
+        <a class="button primary" href={canSendCredit ? buildHref("/plan", { charger: charger.name }) : "#/top-up"}>
+          {canSendCredit ? "Send credit here for next time" : "Add credit"}
         </a>
       )}
       <button onClick={onRetry}>Try again</button>

@@ -29,7 +29,7 @@ async function* scanCodes(video: HTMLVideoElement): AsyncGenerator<string> {
   }
 }
 
-function Scanner(): VNode {
+export function Scanner({ otherCodeText }: { otherCodeText: string }): VNode {
   const video = useRef<HTMLVideoElement>(null);
   const hasSeenOtherCode = useSignal(false);
   const scanLabel = async (stream: MediaStream): Promise<void> => {
@@ -37,6 +37,7 @@ function Scanner(): VNode {
     video.current.srcObject = stream;
     for await (const text of scanCodes(video.current)) {
       const { path, parameters } = parseRoute(text.split("#")[1] ?? "");
+      if (path === "/voucher") return replaceRoute(path, Object.fromEntries(parameters));
       if (path === "/charge") {
         replaceRoute(path, Object.fromEntries(parameters));
         return new Promise((resolve) => setTimeout(resolve, CAMERA_STOP_DELAY_MS));
@@ -50,7 +51,7 @@ function Scanner(): VNode {
     scan.errorNotice ?? (
       <>
         <video ref={video} muted playsInline aria-label="Camera" />
-        {hasSeenOtherCode.value && <Notice kind="info">That is another code. Scan the one marked Pay.</Notice>}
+        {hasSeenOtherCode.value && <Notice kind="info">{otherCodeText}</Notice>}
       </>
     )
   );
@@ -75,7 +76,7 @@ export function ScanScreen(): VNode {
     <Screen title="Charge" backHref="#/">
       <ConnectionSteps />
       {isScanning.value ? (
-        <Scanner />
+        <Scanner otherCodeText="That is another code. Scan the one marked Pay." />
       ) : (
         <button class="primary" onClick={() => (isScanning.value = true)}>
           <ScanLine /> Scan the label

@@ -62,6 +62,9 @@ export function TopUpScreen(): VNode {
         <RefreshCw /> {check.isRunning ? "Checking…" : "Check for my payment"}
       </button>
       {officeTime && <p class="hint">Last checked {formatTime(officeTime)}</p>}
+      <a class="button" href="#/voucher">
+        Add a voucher
+      </a>
       <DebtList />
       <PaymentList />
       <OfficeContact />

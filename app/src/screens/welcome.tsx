@@ -19,6 +19,14 @@ function openAccount(): void {
 
 function CurrentAccountNotice({ children }: { children: string }): VNode {
   const name = profile.value.account?.name;
+  if (wallet.value?.isGuest) {
+    return (
+      <Notice kind="warning" title="This phone holds guest credit">
+        A member's account takes that credit and its receipts off the phone. Only a backup brings them back.
+        <a href="#/">Keep it as it is</a>
+      </Notice>
+    );
+  }
   return (
     <Notice kind="warning" title={name ? `This phone holds the account of ${name}` : "This phone holds an account"}>
       {children} takes this account and its receipts off the phone. It loses no credit, and needs a backup or a new code
@@ -71,6 +79,9 @@ export function WelcomeScreen(): VNode {
           {join.isRunning ? "Joining…" : "Join"}
         </button>
       </form>
+      <a class="button" href="#/voucher">
+        I have a voucher
+      </a>
       <a class="button" href="#/recover">
         I already have an account
       </a>

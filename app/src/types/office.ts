@@ -58,6 +58,10 @@ payments: Array<MemberPayment>,
  */
 chargebackMinor: number, forgivenDebts: Array<ForgivenDebt>, creditInDoubt: Array<CreditInDoubt>, owedCredits: Array<OwedCredit>,
 /**
+ * In hexadecimal, those of the vouchers that `credit` includes.
+ */
+voucherHashes: Array<string>,
+/**
  * By ascending period.
  */
 sellers: Array<Seller>,

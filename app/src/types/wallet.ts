@@ -62,7 +62,35 @@ export type KnownSession = { charger: ChargerId, sequence: number, reading: Sess
  */
 isStopUnanswered: boolean, };
 
+export type VoucherState = "waiting" | "unknown" | "refused" | "redeemed" | "already_used" | "blocked";
+
+export type Voucher = { code: string, state: VoucherState, isPending: boolean,
+/**
+ * `null` for a typed code that no charger has recognized.
+ */
+charger: ChargerId | null,
+/**
+ * The charger that has answered last, and when.
+ */
+answer: [ChargerId, number] | null,
+/**
+ * Both are 0 until it is redeemed.
+ */
+amountWh: number, valueMinor: number,
+/**
+ * In hexadecimal, once it is redeemed. The office lists the hashes that it has booked.
+ */
+hash: string | null, };
+
 export type WalletSummary = { isEnrolled: boolean,
+/**
+ * The wallet has only vouchers, and the office does not serve it.
+ */
+isGuest: boolean,
+/**
+ * Oldest first.
+ */
+vouchers: Array<Voucher>,
 /**
  * All credit, less debts.
  */

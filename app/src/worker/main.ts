@@ -4,7 +4,7 @@ import { expose } from "comlink";
 import { Files, Wallet } from "../../generated/cowbridge_phone_web";
 import { formatReceiptKey } from "../books";
 import type { Reply } from "../member-api";
-import type { Bytes, Charger, ContactRequest, Outcome, Profile, Snapshot, WalletSummary } from "../types";
+import type { Bytes, Charger, ContactRequest, Cooperative, Outcome, Profile, Snapshot, WalletSummary } from "../types";
 import { adoptKey, createBackup, restoreWallet } from "./account-change";
 import { DurableWallet } from "./durable-wallet";
 import { projectBooks } from "./projection";
@@ -67,7 +67,7 @@ const api = {
       const { wallet, profile, isCacheVolatile, deferredWrites } = state;
       if (!wallet) return { wallet: null, profile, isCacheVolatile };
       const summary = wallet.getSummary(getTime()) as WalletSummary;
-      const projection = profile.account && projectBooks(profile.account, wallet, summary.receipts, getTime());
+      const projection = profile.account && projectBooks(profile.account, wallet, summary, getTime());
       return {
         wallet: summary,
         publicKey: wallet.getPublicKey(),
@@ -119,6 +119,16 @@ const api = {
   /** Counts a backup of `publicKey` as saved, unless that key has been replaced. */
   confirmBackup: (publicKey: string): Promise<void> =>
     changeAccount(({ wallet }) => (wallet?.getPublicKey() === publicKey ? { backupTime: getTime() } : {})),
+
+  createGuest: (roster: Bytes, cooperative: Cooperative, voucher: string): Promise<void> =>
+    changeAccount((state) => {
+      state.changeWallet(roster, (wallet) => wallet.addVoucher(voucher));
+      return { cooperative };
+    }),
+
+  addVoucher: (text: string): Promise<void> => callWallet((wallet) => wallet.addVoucher(text)),
+
+  removeVoucher: (code: string): Promise<void> => callWallet((wallet) => wallet.removeVoucher(code)),
 
   setUsualChargers: (chargers: number[]): Promise<void> =>
     callWallet((wallet) => wallet.setUsualChargers(Uint32Array.from(chargers))),

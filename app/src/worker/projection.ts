@@ -2,11 +2,11 @@
 
 import type { Wallet } from "../../generated/cowbridge_phone_web";
 import { formatReceiptKey, type Projection } from "../books";
-import type { Account, BookedCredit, Projection as ModuleProjection, Receipt, UnbookedSession } from "../types";
+import type { Account, BookedCredit, Projection as ModuleProjection, UnbookedSession, WalletSummary } from "../types";
 
-export function projectBooks(account: Account, wallet: Wallet, receipts: Receipt[], time: number): Projection {
+export function projectBooks(account: Account, wallet: Wallet, summary: WalletSummary, time: number): Projection {
   const booked = new Map(account.bookedSessions.map((session) => [formatReceiptKey(session), session]));
-  const sessions = receipts.flatMap((receipt): (UnbookedSession & { key: string })[] => {
+  const sessions = summary.receipts.flatMap((receipt): (UnbookedSession & { key: string })[] => {
     const key = formatReceiptKey(receipt);
     const session = receipt.status === "disputed" ? undefined : booked.get(key);
     if (session && session.deliveredWh !== null) return [];
@@ -19,7 +19,16 @@ export function projectBooks(account: Account, wallet: Wallet, receipts: Receipt
     return [{ key, time, energyWh, returnedWh, paidLots: session?.lots ?? null, isExpected }];
   });
   const meanRate = { startTime: 0, priceMinorPerKwh: Math.round(account.creditPriceMinorPerKwh), vatBasisPoints: null };
-  const credit: BookedCredit = account.credit ?? { lots: [], overdraft: [], rates: [meanRate] };
+  const bookedCredit: BookedCredit = account.credit ?? { lots: [], overdraft: [], rates: [meanRate] };
+  const voucherLots = summary.vouchers
+    .filter(({ hash }) => hash !== null && !account.voucherHashes?.includes(hash))
+    .map(({ amountWh, valueMinor }) => ({
+      energy_wh: amountWh,
+      value_minor: valueMinor,
+      price_minor_per_kwh: Math.round((1000 * valueMinor) / amountWh),
+      is_gift: false,
+    }));
+  const credit = { ...bookedCredit, lots: [...bookedCredit.lots, ...voucherLots] };
   const { costs, dependsOnOrder, ...rest } = wallet.projectSessions(credit, sessions, time) as ModuleProjection;
   // The books value sessions in the order of their start, so an unbooked one can take credit from a later, booked one.
   const precedesOtherPrice = sessions.some(

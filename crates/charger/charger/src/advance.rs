@@ -35,6 +35,10 @@ impl Charger {
         else {
             return requested_wh.min(escrow_wh);
         };
+        // Nobody could collect a debt from a guest.
+        if cowbridge_protocol::is_guest(driver) {
+            return requested_wh.min(escrow_wh);
+        }
         let mut logs = BTreeSet::from_iter(AccountReporter::new(replica).list_logs_with_debt(driver));
         if logs.is_empty() && requested_wh <= escrow_wh {
             return requested_wh;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use cowbridge_ledger::{Account, Channel, Citations, LogState};
 use cowbridge_node::{NodeError, NoticeKind, RecordLookup};
-use cowbridge_protocol::{Claim, DriverId, EntryId, Operation, PrivateRecord, PublicKey, RecordNumber};
+use cowbridge_protocol::{Claim, DriverId, EntryId, Operation, PrivateRecord, PublicKey, RecordNumber, is_guest};
 use cowbridge_sync::Refusal;
 
 use crate::Charger;
@@ -71,7 +71,8 @@ impl Charger {
         match key_record.map(|record| replica.read_private_record(record)) {
             None => {
                 let founder = replica.get_founders().read_founder(driver).map_err(|_| Refusal::OutOfService)?;
-                founder.map(|founder| founder.key).ok_or(Refusal::UnknownKey)
+                let find_guest_key = || self.node.get_own_state().ok()?.get_vouchers().find_guest_key(driver);
+                founder.map(|founder| founder.key).or_else(find_guest_key).ok_or(Refusal::UnknownKey)
             }
             Some(Some(PrivateRecord::DriverKey { key, .. })) => key.ok_or(Refusal::AccountBlocked),
             Some(_) => Err(Refusal::Recovering),
@@ -115,9 +116,14 @@ impl Charger {
                 .is_none_or(|bound| replica.read_private_record(bound) != replica.read_private_record(record))
         {
             operations.push(Operation::BindKey { account: account_index, record });
-            (account.channel, account.order_nonce) = (Channel::default(), 0);
+            let guest_key = state.get_vouchers().find_guest_key(driver).filter(|_| account.get_key_record().is_none());
+            if guest_key.is_none_or(|key| self.read_driver_key(driver, Some(record)) != Ok(key)) {
+                (account.channel, account.order_nonce) = (Channel::default(), 0);
+            }
         }
         if let Some(record) = RecordLookup::new(replica).find_grant_record(driver)
+            // A guest's grant can arrive before their key record.
+            && (!is_guest(driver) || RecordLookup::new(replica).find_key_record(driver).is_some())
             && let Some(PrivateRecord::Grant(grant)) = replica.read_private_record(record)
             && let Some(total_wh) = grant.find_total(self.id).filter(|&total_wh| total_wh > account.deposited_wh)
         {

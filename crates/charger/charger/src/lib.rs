@@ -23,6 +23,7 @@ mod session_control;
 mod successor_log;
 mod transfer;
 mod tuning;
+mod voucher;
 mod write_limit;
 
 pub use admission::{MAX_ACTIVE_CONTACT_COUNT, MAX_OPENING_CONTACT_COUNT};

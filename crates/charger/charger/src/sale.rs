@@ -137,7 +137,7 @@ impl Charger {
     }
 }
 
-fn explain_rejection(rejection: &Rejection) -> Refusal {
+pub(crate) fn explain_rejection(rejection: &Rejection) -> Refusal {
     tracing::warn!(%rejection, "refusing a payment");
     match rejection {
         Rejection::Pending(_) => Refusal::Recovering,

@@ -3,8 +3,8 @@
 use cowbridge_node::Outbox;
 use cowbridge_protocol::{DriverId, PublicKey, Rate, RecordNumber};
 use cowbridge_sync::{
-    ContactError, Customer, LinkBinding, MAX_QUERIED_ENTRY_COUNT, MAX_TARIFF_RECORD_COUNT, Message, Offer, OrderResult,
-    Peer, Quote, Refusal, StopRequest,
+    ContactError, Customer, LinkBinding, MAX_QUERIED_ENTRY_COUNT, MAX_TARIFF_RECORD_COUNT, MAX_VOUCHER_REQUEST_COUNT,
+    Message, Offer, OrderResult, Peer, Quote, Refusal, StopRequest,
 };
 
 use crate::Charger;
@@ -19,6 +19,7 @@ const FIRST_QUOTE_WIRE_VERSION: u32 = 4;
 #[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
 enum Step {
     #[default]
+    Vouchers,
     Tariffs,
     Customer,
     Payment,
@@ -82,6 +83,11 @@ impl SaleExchange {
         time: i64,
     ) -> Result<(), ContactError> {
         let reply = match (message, self.customer) {
+            (Message::Vouchers(requests), _) if requests.len() <= MAX_VOUCHER_REQUEST_COUNT => {
+                self.advance_step(Step::Vouchers, Step::Tariffs)?;
+                let results = requests.iter().map(|request| charger.redeem_voucher(request, time));
+                Message::VoucherResults(results.collect::<Result<_, _>>()?)
+            }
             (Message::KnownTariffs(numbers), _) if numbers.len() <= MAX_TARIFF_RECORD_COUNT => {
                 self.known_tariffs = numbers;
                 return self.advance_step(Step::Tariffs, Step::Customer);

@@ -87,6 +87,8 @@ impl Charger {
             self.find_driver_key(driver)
                 .is_ok_and(|key| key.verify(directory.get_network(), &order.value, &order.signature))
         };
+        // The destination would not know a guest's key.
+        (!cowbridge_protocol::is_guest(driver)).then_some(())?;
         // A charger without the current ledger key could never take the transfer in.
         (!directory.get_key_changes().is_excluded(destination)).then_some(())?;
         (is_usable(source) && is_usable(destination) && self.find_outage().is_none() && is_signed()).then_some(())?;

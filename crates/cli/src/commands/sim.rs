@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
-use cowbridge_testbed::{Shortening, SimOptions, simulate};
+use cowbridge_testbed::{OfficeCommand, OfficeCommandKind, Shortening, SimOptions, simulate};
 
 use super::replay::{ReplayArguments, print_report, save_record, start_replay_progress};
 
@@ -17,6 +17,9 @@ pub struct Arguments {
     /// Give each contact the length that --cut-contacts would, as a window that both ends know
     #[arg(long, conflicts_with = "cut_contacts")]
     shorten_windows: bool,
+    /// Let each driver buy one top-up as a voucher
+    #[arg(long)]
+    vouchers: bool,
     /// Number of threads; it does not affect the result [default: all cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -24,7 +27,9 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (scenario, quorum_sets) = arguments.replay.prepare_replay()?;
-    let office_commands = arguments.replay.read_office_commands(&scenario)?;
+    let mut office_commands = arguments.replay.read_office_commands(&scenario)?;
+    office_commands
+        .extend(arguments.vouchers.then_some(OfficeCommand { time: 0, kind: OfficeCommandKind::SellVouchers }));
     let thread_count = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
     let (seed, allowance) = (arguments.replay.seed, arguments.replay.plan_allowance(&scenario)?);
     let progress = start_replay_progress(&scenario);

@@ -11,7 +11,7 @@ use cowbridge_protocol::{CHANNEL_STEP_COUNT, ChannelId, ChargerId, DecodeError, 
 use serde::{Deserialize, Serialize};
 
 use crate::state::Declarations;
-use crate::{Account, Channel, Citations, DatedReport, LogState, Rejection};
+use crate::{Account, Channel, Citations, DatedReport, LogState, RedeemedVouchers, Rejection};
 
 /// The bits below it tell which of an account's numbers are not zero.
 const HAS_OPEN_CHANNEL: u8 = 1 << NUMBER_COUNT;
@@ -89,7 +89,7 @@ impl LogState {
             advances,
             recalls,
             selected_epoch,
-            declarations: Declarations { last_report, format_3_start, deposit_base, key_selections, faults },
+            declarations: Declarations { last_report, format_3_start, deposit_base, key_selections, faults, vouchers },
             plan_switches,
             unknown_escrows,
         } = self;
@@ -102,7 +102,7 @@ impl LogState {
             (report, Some(faults)) => Reports::WithFaults(report, faults),
         };
         append_encoding(&mut output, &(reports, format_3_start, deposit_base, key_selections));
-        append_encoding(&mut output, &(open_sessions, transfer_ends, advances, recalls));
+        append_encoding(&mut output, &(open_sessions, transfer_ends, advances, recalls, &**vouchers));
         for index in 0..self.count_accounts() {
             encode_account(&self.read_account(index, citations)?, *log, &mut output);
         }
@@ -121,6 +121,7 @@ impl LogState {
             Reports::WithFaults(report, faults) => (report, Some(faults)),
         };
         let (open_sessions, transfer_ends, advances, recalls) = reader.read_value()?;
+        let vouchers = reader.read_value::<RedeemedVouchers>()?.into();
         let mut accounts = Vec::new();
         while !reader.is_empty() {
             accounts.push(decode_account(&mut reader)?);
@@ -137,7 +138,7 @@ impl LogState {
             advances,
             recalls,
             selected_epoch,
-            declarations: Declarations { last_report, format_3_start, deposit_base, key_selections, faults },
+            declarations: Declarations { last_report, format_3_start, deposit_base, key_selections, faults, vouchers },
             plan_switches,
             unknown_escrows: None,
         })

@@ -12,6 +12,7 @@ mod state;
 mod stored_declarations;
 mod transition;
 pub mod v1;
+mod vouchers;
 
 pub use account::{Account, Channel, OpenSession};
 pub use accounts::PageReference;
@@ -25,3 +26,4 @@ pub use state::{
     find_transfer,
 };
 pub use transition::{MAX_OPEN_SESSION_COUNT, WRITE_BUDGET_CAPACITY};
+pub use vouchers::RedeemedVouchers;

@@ -62,6 +62,10 @@ pub enum Violation {
     MalformedTransfer,
     #[error("session_index={session_index} is not open, or returned_wh={returned_wh} exceeds its payment")]
     MalformedClose { session_index: u32, returned_wh: u32 },
+    #[error("the voucher at index={index} of record={record} has already been redeemed")]
+    VoucherReused { record: RecordNumber, index: u8 },
+    #[error("driver={0} already has a key, or is not the number of the guest's key")]
+    MalformedGuestKey(DriverId),
     #[error("an entry holds at most one payment and one transfer out")]
     RepeatedOperation,
     #[error("the log has already selected format 3")]

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
+use std::sync::Arc;
 
 use cowbridge_fba::{PlanId, PlanSwitch};
 use cowbridge_protocol::{
@@ -12,7 +13,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounts::{Accounts, SharedAccounts};
 use crate::transition::Transition;
-use crate::{Account, Advances, Founders, OpenSession, PageReference, Recalled, Rejection, WRITE_BUDGET_CAPACITY};
+use crate::{
+    Account, Advances, Founders, OpenSession, PageReference, Recalled, RedeemedVouchers, Rejection,
+    WRITE_BUDGET_CAPACITY,
+};
 
 /// Entries between two bases of the accounts. Each base costs a comparison of all accounts, and the accounts opened
 /// since the last one are private.
@@ -97,6 +101,7 @@ pub enum PostingKind {
     // Follows a payment that a signature authorizes.
     SignPayment,
     Recall { record: RecordNumber, amount_wh: u32 },
+    RedeemVoucher { record: RecordNumber, amount_wh: u32 },
 }
 
 impl PostingKind {
@@ -115,7 +120,12 @@ impl PostingKind {
             Self::Repayment { .. } => "repayment",
             Self::SignPayment => "sign_payment",
             Self::Recall { .. } => "recall",
+            Self::RedeemVoucher { .. } => "redeem_voucher",
         }
+    }
+
+    pub fn is_redemption(&self) -> bool {
+        matches!(self, Self::RedeemVoucher { .. })
     }
 
     /// Returns the size of the driver's authorization of this operation.
@@ -123,6 +133,7 @@ impl PostingKind {
         match self {
             Self::OpenChannel { .. } | Self::TransferOut { .. } | Self::ExpiringRequest(_) => size_of::<Signature>(),
             Self::Payment { .. } => size_of::<ChannelLink>(),
+            Self::RedeemVoucher { .. } => size_of::<cowbridge_protocol::PublicKey>() + size_of::<Signature>(),
             // The posting of its payment counts the rest.
             Self::SignPayment => size_of::<Signature>() - size_of::<ChannelLink>(),
             _ => 0,
@@ -161,6 +172,9 @@ pub struct Declarations {
     /// The last fault report. Stores of earlier releases lack it, so its encoders write it separately.
     #[serde(skip)]
     pub faults: Option<Box<FaultReport>>,
+    /// Only a [`LogState`] keeps it current. It is here because this is the one stored field that has versions.
+    #[serde(skip)]
+    pub(crate) vouchers: Arc<RedeemedVouchers>,
 }
 
 impl Declarations {
@@ -369,6 +383,10 @@ impl LogState {
 
     pub fn get_advances(&self) -> &Advances {
         &self.advances
+    }
+
+    pub fn get_vouchers(&self) -> &RedeemedVouchers {
+        &self.declarations.vouchers
     }
 
     pub fn get_recalled(&self, driver: DriverId) -> Option<Recalled> {

@@ -4,8 +4,8 @@
 use cowbridge_protocol::{ChargerReport, FaultReport, LedgerFormat, Resources, SoftwareVersion};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::DatedReport;
 use crate::state::Declarations;
+use crate::{DatedReport, RedeemedVouchers};
 
 #[derive(Deserialize, Serialize)]
 enum StoredDeclarations {
@@ -20,11 +20,14 @@ enum StoredDeclarations {
     },
     Version3(Declarations),
     WithFaults(Declarations, Box<FaultReport>),
+    WithVouchers(Declarations, Option<Box<FaultReport>>, RedeemedVouchers),
 }
 
 pub fn serialize<S: Serializer>(declarations: &Declarations, serializer: S) -> Result<S::Ok, S::Error> {
+    let vouchers = &*declarations.vouchers;
     let mut declarations = declarations.clone();
     match declarations.faults.take() {
+        faults if !vouchers.is_empty() => StoredDeclarations::WithVouchers(declarations, faults, vouchers.clone()),
         None => StoredDeclarations::Version3(declarations),
         Some(faults) => StoredDeclarations::WithFaults(declarations, faults),
     }
@@ -48,5 +51,8 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Declara
         }
         StoredDeclarations::Version3(declarations) => declarations,
         StoredDeclarations::WithFaults(declarations, faults) => Declarations { faults: Some(faults), ..declarations },
+        StoredDeclarations::WithVouchers(declarations, faults, vouchers) => {
+            Declarations { faults, vouchers: vouchers.into(), ..declarations }
+        }
     })
 }

@@ -3,6 +3,7 @@
 mod advance;
 mod escrow;
 mod recall;
+mod voucher;
 
 use std::num::NonZeroU32;
 
@@ -72,6 +73,7 @@ enum Undo {
     CiteAllowance(Option<(RecordNumber, AllowanceTerms)>),
     ChangeDebt(DriverId, u32),
     Recall(DriverId, Option<Recalled>),
+    RedeemVoucher(Box<voucher::RedemptionUndo>),
 }
 
 pub(crate) struct Transition<'a, C> {
@@ -160,6 +162,7 @@ impl<'a, C: Citations> Transition<'a, C> {
                 Undo::CiteAllowance(allowance) => state.advances.allowance = allowance,
                 Undo::Recall(driver, Some(recalled)) => _ = state.recalls.insert(driver, recalled),
                 Undo::Recall(driver, None) => _ = state.recalls.remove(&driver),
+                Undo::RedeemVoucher(undo) => undo.apply_to(state),
                 Undo::ChangeDebt(driver, debt_wh) => _ = state.advances.set_debt(driver, debt_wh),
             }
         }
@@ -229,8 +232,15 @@ impl<'a, C: Citations> Transition<'a, C> {
             }
             Operation::OpenAccount { driver } => self.open_account(driver),
             Operation::BindKey { account, record } => self.change_account(account, |this, account| {
-                let record = this.resolve_record(record);
+                let (record, guest_key) = (this.resolve_record(record), this.find_guest_key(account));
                 match this.citations.get_record(record) {
+                    // The key stays, and so must everything that makes its authorizations single-use.
+                    Some(PrivateRecord::DriverKey { driver, key: key @ Some(_) })
+                        if (driver, key) == (account.driver, guest_key) =>
+                    {
+                        account.key_record_end = (record + 1).into();
+                        return Ok(PostingKind::BindKey { record });
+                    }
                     Some(PrivateRecord::DriverKey { driver, key }) if driver == account.driver => {
                         // A restored office can enrol the same key again. A partial state may lack the earlier record.
                         if key.is_some() && this.state.unknown_escrows.is_none() && this.find_key(account)? == key {
@@ -276,6 +286,10 @@ impl<'a, C: Citations> Transition<'a, C> {
             Operation::Recall { account, record, amount_wh } => self.change_account(account, |this, account| {
                 this.recall_escrow(account, this.resolve_record(record), amount_wh)
             }),
+            Operation::RedeemVoucher { account, record, ref redemption } => self
+                .change_account(account, |this, account| {
+                    this.redeem_voucher(account, this.resolve_record(record), redemption)
+                }),
             Operation::Close { session_index, returned_wh, duration_minutes } => {
                 let session = self.state.open_sessions.get(session_index as usize).copied();
                 let session = session.filter(|session| returned_wh <= session.paid_wh);
@@ -403,6 +417,9 @@ impl<'a, C: Citations> Transition<'a, C> {
 
     fn deposit_grant(&mut self, index: u32, record: RecordNumber) -> Result<Posting, Rejection> {
         self.change_account(index, |this, account| {
+            if this.find_guest_key(account).is_some() {
+                return Err(Violation::Unauthorized(account.driver).into());
+            }
             let total_wh = match this.citations.get_record(record) {
                 Some(PrivateRecord::Grant(grant)) if grant.driver == account.driver => grant.find_total(this.state.log),
                 _ => None,
@@ -540,7 +557,8 @@ impl<'a, C: Citations> Transition<'a, C> {
 
     fn find_key(&self, account: &Account) -> Result<Option<PublicKey>, Dependency> {
         let Some(record) = account.get_key_record() else {
-            return Ok(self.citations.get_founders().read_founder(account.driver)?.map(|member| member.key));
+            let founder = self.citations.get_founders().read_founder(account.driver)?;
+            return Ok(founder.map(|member| member.key).or_else(|| self.find_guest_key(account)));
         };
         match self.citations.get_record(record) {
             Some(PrivateRecord::DriverKey { key, .. }) => Ok(key),

@@ -63,6 +63,8 @@ mod validator_plan;
 mod valley_snapshot;
 mod valleys;
 mod value_pool;
+mod voucher;
+mod voucher_code;
 
 pub use abandonment::{Abandonment, SuccessorLog};
 pub use account_report::{
@@ -131,6 +133,10 @@ pub use validator_plan::{Closure, ValidatorPlan, ValidatorPlans, ValidatorPolicy
 pub use valley_snapshot::{MAX_VALLEY_SNAPSHOT_BYTES, SnapshotDescriptor, SnapshotScope};
 pub use valleys::{Valley, ValleyIndex, Valleys};
 pub use value_pool::PoolSlot;
+pub use voucher::{
+    Redemption, VOUCHER_PAGE_LENGTH, VoucherBlock, VoucherClaim, VoucherHash, VoucherPage, derive_guest, is_guest,
+};
+pub use voucher_code::{CODE_ALPHABET, VoucherCode, VoucherCodeError, VoucherTicket};
 
 /// Every charger's index is below this. Allocations and scans are bounded by [`Directory::count_logs`] instead.
 pub const MAX_CHARGER_COUNT: usize = 1 << 18;

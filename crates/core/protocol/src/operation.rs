@@ -140,6 +140,13 @@ pub enum Operation {
     /// States the rate of this entry's payment, and of the later ones in its block. All amounts in a log are credit.
     SelectRate(crate::RateSelection),
     FaultReport(Box<FaultReport>),
+    /// Adds a voucher of the page in `record` to the escrow. Its authorizations are the voucher's public key, and that key's
+    /// signature of a [`VoucherClaim`](crate::VoucherClaim).
+    RedeemVoucher {
+        account: u32,
+        record: RecordNumber,
+        redemption: Box<crate::Redemption>,
+    },
 }
 
 impl Operation {
@@ -153,6 +160,7 @@ impl Operation {
             | Self::Payment { account, .. }
             | Self::AdvancedPayment { account, .. }
             | Self::ExtendedPayment { account, .. }
+            | Self::RedeemVoucher { account, .. }
             | Self::Recall { account, .. }
             | Self::TransferOut { account, .. }
             | Self::TransferIn { account, .. } => Some(account),
@@ -167,6 +175,7 @@ impl Operation {
             | Self::AdvancedPayment { record, .. }
             | Self::SwitchPlan { record }
             | Self::CiteAllowance { record }
+            | Self::RedeemVoucher { record, .. }
             | Self::Recall { record, .. } => Some(record),
             _ => None,
         }

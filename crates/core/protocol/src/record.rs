@@ -279,6 +279,10 @@ pub enum PrivateRecord {
     DeclareRoad(crate::RoadDeclaration),
     /// From format 4. The highest record number stands.
     BackupWatermark(crate::BackupWatermark),
+    /// From format 4.
+    VoucherPage(crate::VoucherPage),
+    /// From format 4.
+    VoucherBlock(crate::VoucherBlock),
 }
 
 /// The limits within which the office may resize rescue allowances by itself.

@@ -4,7 +4,7 @@
 //!
 //! | Phone | Charger |
 //! | --- | --- |
-//! | `Records`, `Customer` | `Offer` or `Refusal` |
+//! | `Records`, `Vouchers`, `Customer` | `VoucherResults`, then `Offer` or `Refusal` |
 //! | `Payment` | `Segments` and `Receipt`, or `Refusal` |
 //! | `Orders`, `AccountQuery`, `Begin` | `OrderResults`, `AccountReport`, `Evidence`, `ReceiptStatuses`, `GroupDigests` |
 //! | `DigestReport` | `SummaryScope`, `Summary` |
@@ -41,6 +41,7 @@ mod summary_scope;
 mod tolerance;
 mod traffic;
 mod valley_digests;
+mod voucher;
 mod wire_version;
 
 pub use account::{
@@ -87,4 +88,5 @@ pub use valley_digests::{
     DIGEST_WIRE_VERSION, DigestReport, GroupDigests, MAX_UNDIGESTED_LOG_COUNT, ValleyDifference, ValleyDigest,
     ValleyDigests,
 };
+pub use voucher::{MAX_VOUCHER_REQUEST_COUNT, VoucherRequest, VoucherResult};
 pub use wire_version::{Greeting, VersionMismatch, WireVersions};

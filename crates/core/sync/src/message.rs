@@ -123,6 +123,10 @@ pub enum Message {
     DigestReport(Box<crate::DigestReport>),
     /// Starts the charger's answer to a `DigestReport`, which ends with its summary.
     SummaryScope(Box<crate::SummaryScope>),
+    /// Precedes `Customer`, unless it would be empty.
+    Vouchers(Vec<crate::VoucherRequest>),
+    /// One for each request.
+    VoucherResults(Vec<crate::VoucherResult>),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -146,6 +150,7 @@ impl Message {
                 | Self::SignedPayment(_)
                 | Self::Orders(_)
                 | Self::Stops(_)
+                | Self::Vouchers(_)
                 | Self::KnownTariffs(_)
                 | Self::AccountQuery(_)
         )
@@ -166,6 +171,8 @@ impl Message {
             | Self::Stops(_)
             | Self::KnownTariffs(_)
             | Self::Quote(_)
+            | Self::Vouchers(_)
+            | Self::VoucherResults(_)
             | Self::OrderResults(_) => Item::Sale,
             Self::Receipts(_) | Self::Evidence(..) | Self::Branches(_) => Item::Evidence,
             Self::Begin { .. }

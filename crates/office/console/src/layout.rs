@@ -10,7 +10,10 @@ const NAVIGATION: [(&str, &[(&str, &str)]); 6] = [
     ("Today", &[("/", "Today")]),
     ("Members", &[("/members", "All members"), ("/invitations", "Invitations"), ("/disputes", "Disputes")]),
     ("Bank", &[("/payments", "Payments in"), ("/payouts", "Payments out"), ("/transactions", "Transactions")]),
-    ("Books", &[("/books", "Periods"), ("/statements", "Statements"), ("/prices", "Prices")]),
+    (
+        "Books",
+        &[("/books", "Periods"), ("/statements", "Statements"), ("/prices", "Prices"), ("/vouchers", "Vouchers")],
+    ),
     (
         "Chargers",
         &[

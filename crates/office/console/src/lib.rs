@@ -18,8 +18,10 @@ mod server;
 mod sessions;
 mod statements;
 mod view;
+mod voucher_sheet;
 mod widgets;
 
 pub use metrics::serve_metrics;
 pub use server::serve_console;
 pub use statements::write_statement_archive;
+pub use voucher_sheet::{format_voucher_csv, render_voucher_sheet};

@@ -45,6 +45,7 @@ impl Action {
             | Self::Block(_)
             | Self::Collect(_)
             | Self::CreateInvitation(_)
+            | Self::DecideVouchers(_)
             | Self::GrantReserve(_)
             | Self::ImportBankFile(_)
             | Self::ImportMembers(_)

@@ -3,7 +3,7 @@
 use anyhow::{Context as _, ensure};
 use cowbridge_office::{AccountKeys, Office};
 use cowbridge_protocol::codec::encode;
-use cowbridge_protocol::{DriverId, PublicKey, TopUpRequest};
+use cowbridge_protocol::{CODE_ALPHABET, DriverId, PublicKey, TopUpRequest};
 use cowbridge_treasury::{DAY_S, InvitationRow, Invitations, Members, Prices, Treasury};
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,6 @@ use crate::app_config::APP_CONFIG_FILE;
 use crate::{Command, Context, ErrorKind, Query, ServiceError, TopUps};
 
 const INVITATION_LIFETIME_S: i64 = 30 * DAY_S;
-/// Crockford's base 32. Sixteen characters hold 80 random bits.
-const CODE_ALPHABET: &[u8] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct Invitation {
@@ -26,6 +24,7 @@ pub struct Invitation {
     pub expiry_time: i64,
 }
 
+/// Sixteen characters hold 80 random bits.
 fn generate_code() -> String {
     let draw_character = || char::from(*CODE_ALPHABET.choose(&mut rand::rng()).expect("the alphabet is not empty"));
     [(); 4].map(|()| String::from_iter([(); 4].map(|()| draw_character()))).join("-")
@@ -44,7 +43,7 @@ pub(crate) fn identify_enrolment(office: &Office, driver: DriverId) -> anyhow::R
 }
 
 impl Context<'_> {
-    fn get_app_url(&self) -> anyhow::Result<String> {
+    pub(crate) fn get_app_url(&self) -> anyhow::Result<String> {
         let config = self.directory.read_app_config()?;
         Ok(config
             .with_context(|| format!("the office does not serve the app yet; create {APP_CONFIG_FILE} (docs/app.md)"))?

@@ -68,6 +68,7 @@ pub mod service_list;
 pub mod staff;
 mod trip_needs;
 pub mod validators;
+pub mod vouchers;
 pub mod wallet_updates;
 
 pub use bookkeeper::{

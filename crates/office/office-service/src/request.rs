@@ -329,5 +329,13 @@ define_actions! {
     Command validators::PublishPlan,
     Command validators::SetAutomaticPlans,
 
+    Command vouchers::DecideVouchers,
+    Command vouchers::IssueVouchers,
+    Query vouchers::ListVoucherBatches,
+    Query vouchers::ListVoucherSellers,
+    Query vouchers::ListVouchers,
+    Command vouchers::PrintVouchers,
+    Command vouchers::SettleVouchers,
+
     Command wallet_updates::ReceiveRecords,
 }

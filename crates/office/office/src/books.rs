@@ -20,7 +20,7 @@ use crate::{AbandonedLogs, Debts, LogEnding, Office, OfficeError, PendingLogs, R
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Balance {
     pub driver: DriverId,
-    /// The cap: opening balances, top-ups and surplus credit.
+    /// The cap: opening balances, top-ups, redeemed vouchers and surplus credit.
     pub granted_wh: i64,
     /// By final entries and accepted late sales.
     pub spent_wh: i64,
@@ -85,8 +85,9 @@ pub(crate) struct Flows {
 /// One driver's credit at one charger.
 pub(crate) struct Position {
     pub outflow: Outflow,
-    /// All that was ever sent here, by grants and final transfers, less what replacement grants have cancelled.
+    /// All that was ever sent here, by grants, final transfers and vouchers, less what replacement grants have cancelled.
     pub funded_wh: i64,
+    redeemed_wh: i64,
     escrow_wh: i64,
     in_transit_wh: i64,
     /// What accepted entries have spent, less what they have returned and borrowed.
@@ -180,6 +181,10 @@ impl Office {
                         PostingKind::TransferOut { destination, amount_wh } => {
                             flows.get_flows_mut(destination, *driver).incoming_wh += i64::from(amount_wh);
                         }
+                        PostingKind::RedeemVoucher { .. } => {
+                            let key = entry.state.get_vouchers().find_guest_key(*driver);
+                            key.into_iter().for_each(|key| self.registry.add_guest(*driver, key));
+                        }
                         PostingKind::TransferIn { amount_wh, .. } => {
                             flows.get_flows_mut(log, *driver).taken_in_wh += i64::from(amount_wh);
                         }
@@ -251,9 +256,12 @@ impl<'a> CreditPositions<'a> {
         let replaced_wh = member.replaced_wh.get(&charger).copied().unwrap_or(0);
         let (escrow_wh, deposited_wh) =
             account.map_or((0, 0), |account| (i64::from(account.escrow_wh), i64::from(account.deposited_wh)));
+        let state = self.office.books.states.get(charger.to_index());
+        let redeemed_wh = state.map_or(0, |state| state.get_vouchers().get_redeemed_wh(driver) as i64);
         let mut position = Position {
             outflow: flows.outflow,
-            funded_wh: allocated_wh + flows.incoming_wh - replaced_wh,
+            funded_wh: allocated_wh + flows.incoming_wh + redeemed_wh - replaced_wh,
+            redeemed_wh,
             escrow_wh: escrow_wh + (allocated_wh - deposited_wh),
             in_transit_wh: flows.incoming_wh - flows.taken_in_wh,
             late_wh: sum_late_spending_wh(self.office, driver, charger)
@@ -454,7 +462,7 @@ impl<'a> Balances<'a> {
                     in_doubt_wh.get(&(driver, charger)).copied().unwrap_or(0)
                 };
                 position.cancel_credit(written_off_wh);
-                balance.granted_wh += position.surplus_wh;
+                balance.granted_wh += position.surplus_wh + position.redeemed_wh;
                 balance.spent_wh += position.outflow.spent_wh + position.late_wh;
                 balance.escrow_wh += position.escrow_wh;
                 balance.in_transit_wh += position.in_transit_wh;

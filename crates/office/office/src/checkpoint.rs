@@ -41,6 +41,8 @@ impl<'a> Checkpoints<'a> {
         };
         match bytes.strip_prefix(&VERSION_4_PREFIX).map(decode::<(Vec<LogState>, _, _)>) {
             Some(Ok((states, flows, loans))) if states.iter().all(is_held) => {
+                let guests = states.iter().flat_map(|state| state.get_vouchers().list_guests());
+                guests.for_each(|(driver, key)| self.office.registry.add_guest(driver, key));
                 self.office.books.checkpoint_entry_count = count_entries(&states);
                 (self.office.books.states, self.office.books.flows, self.office.books.loans) =
                     (states, FlowTable::new(flows), loans);

@@ -168,6 +168,8 @@ pub(crate) fn choose_record_key(office: &Office, record: &PrivateRecord) -> Opti
         PrivateRecord::Grant(grant) => &grant.totals_wh[..],
         PrivateRecord::Allowance(allowance) => &allowance.caps_wh,
         PrivateRecord::Recall(recall) => &recall.limits_wh,
+        PrivateRecord::VoucherPage(page) => &[(page.charger, 0)],
+        PrivateRecord::VoucherBlock(block) => &[(block.charger, 0)],
         PrivateRecord::WriteOff { amounts_wh, .. } => amounts_wh,
         _ => &[],
     };

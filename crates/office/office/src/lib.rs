@@ -46,6 +46,7 @@ mod stopped_log;
 mod text;
 mod time_witnesses;
 mod validators;
+mod vouchers;
 mod watermarks;
 
 pub use abandoned_logs::{AbandonedLogs, LogEnding};
@@ -88,4 +89,5 @@ pub use settlement::{SettlementReport, Settlements};
 pub use signing::{Committed, EpochLease};
 pub use text::{normalize_identifier, normalize_text};
 pub use validators::{PlanPublisher, ValidatorSets, ValleyValidators};
+pub use vouchers::{BatchOrder, PageTerms, VoucherIssuer, Vouchers};
 pub use watermarks::{WATERMARK_DELAY_S, Watermarks};

@@ -196,6 +196,7 @@ impl Office {
         if !matches!(kind, GrantKind::TopUp { .. }) {
             RecordStatus::new(self).require_all_records()?;
         }
+        crate::VoucherIssuer::new(self).enroll_guest(driver, time)?;
         let (directory, member) = (self.node.get_replica().get_directory(), &self.registry.members[&driver]);
         let mut totals_wh = BTreeMap::new();
         for &(charger, amount_wh) in parts_wh {

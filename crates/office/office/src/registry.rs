@@ -151,6 +151,7 @@ pub struct Registry {
     pub(crate) allowances: BTreeMap<ChargerId, AllowanceHistory>,
     /// The newest one.
     pub(crate) allowance_budget: Option<(RecordNumber, Option<AllowanceBudget>)>,
+    pub(crate) vouchers: crate::vouchers::VoucherRegistry,
     /// The newest repayment policy, and its `reserve_percent`.
     repayment_policy: Option<(RecordNumber, u8)>,
 }
@@ -167,6 +168,11 @@ impl Registry {
             }
         }
         registry
+    }
+
+    /// Adds a driver whom only a final redemption has introduced. Their `key` is in no index, so it opens no account at the office.
+    pub(crate) fn add_guest(&mut self, driver: DriverId, key: PublicKey) {
+        self.members.entry(driver).or_insert_with(|| Member { key: Some(key), ..Member::default() });
     }
 
     pub fn list_members(&self) -> &BTreeMap<DriverId, Member> {
@@ -262,6 +268,8 @@ impl Registry {
                     self.roads.insert(road.name.clone(), (number, road));
                 }
             }
+            Some(PrivateRecord::VoucherPage(page)) => _ = self.vouchers.pages.insert(number, page),
+            Some(PrivateRecord::VoucherBlock(block)) => self.vouchers.blocked.extend(block.hashes),
             Some(PrivateRecord::Allowance(allowance)) => apply_allowance(&mut self.allowances, number, &allowance),
             Some(PrivateRecord::WriteOff { .. } | PrivateRecord::BackupWatermark(_)) | None => {}
         }

@@ -207,6 +207,7 @@ impl<'a> Replacements<'a> {
                 replacements.push(Replacement { driver, stranded_at: charger, amount_wh: amount_wh.into() });
             }
         }
+        crate::VoucherIssuer::new(self.office).reissue_stranded_vouchers(time)?;
         self.sign_seals(time)?;
         Ok(replacements)
     }
@@ -233,7 +234,7 @@ impl<'a> Replacements<'a> {
         Ok(())
     }
 
-    fn list_sealed_heads(&self, log: ChargerId) -> Option<Vec<Claim>> {
+    pub(crate) fn list_sealed_heads(&self, log: ChargerId) -> Option<Vec<Claim>> {
         match AbandonedLogs::new(self.office).find_ending(log) {
             Some(LogEnding::Terminal(head)) => Some(vec![head]),
             Some(LogEnding::Awaited) => None,

@@ -265,7 +265,7 @@ impl Office {
             PrivateRecord::DriverKey { driver, .. } => {
                 self.registry.members.get(driver).is_some_and(|member| member.key.is_some())
             }
-            _ => matches!(record, PrivateRecord::Allowance(_)),
+            _ => matches!(record, PrivateRecord::Allowance(_) | PrivateRecord::VoucherBlock(_)),
         };
         let key_id = choose_record_key(self, record);
         self.sign_record(

@@ -14,6 +14,8 @@ pub enum TreasuryError {
     Host(#[from] crate::HostError),
     #[error(transparent)]
     LateSale(#[from] crate::LateSaleError),
+    #[error(transparent)]
+    Voucher(#[from] crate::VoucherError),
     #[error("the treasury database failed")]
     Database(#[from] rusqlite::Error),
     #[error("a row of the treasury database is malformed")]

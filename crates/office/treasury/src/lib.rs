@@ -28,7 +28,7 @@ pub use accounting::money::{Currency, Prices, Tariff, TariffRow, TariffState, fo
 use accounting::opening::OpeningBalances;
 pub use accounting::payment_import::PaymentImporter;
 pub use accounting::payments::{
-    Correction, MakeGoodRow, NewPayment, Payment, Payments, compute_match_key, localize_date,
+    Correction, MakeGoodRow, NewPayment, Payment, Payments, compute_energy_wh, compute_match_key, localize_date,
 };
 pub use accounting::payouts::{Payable, PayableKind, Payout, Payouts, describe_awaited_recall};
 pub use accounting::periods::Periods;
@@ -38,6 +38,7 @@ pub use accounting::reversals::{Reversal, Reversals};
 use accounting::sales::Sales;
 pub use accounting::surplus::SurplusCredit;
 pub use accounting::tenures::{Basis, Tenure, Tenures};
+pub use accounting::vouchers::{VoucherBooks, VoucherDecision, VoucherError, format_serial};
 pub use db::database::Treasury;
 pub use db::history::DatabaseCopy;
 use db::migration::Migration;
@@ -78,6 +79,7 @@ pub use reports::reconciliation::{Caveat, Discrepancy, Reconciler, Reconciliatio
 pub use reports::search::{PaymentMatch, SearchPattern, Searcher, trim_punctuation};
 pub use reports::sites::{SiteRow, list_sites};
 pub use reports::statement::{CreditBalance, GrantRow, PaymentRow, SessionRow, Statement, Statements, VatLine};
+pub use reports::vouchers::{BatchRow, SellerRow, VoucherReports, VoucherRow, VoucherState};
 
 pub type Result<T> = std::result::Result<T, TreasuryError>;
 

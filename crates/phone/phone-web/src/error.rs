@@ -6,10 +6,13 @@ use wasm_bindgen::JsValue;
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum ErrorCode {
     ContactFailed,
+    ForeignVoucher,
     InvalidBackup,
+    InvalidVoucher,
     OfficeRefused,
     PastStop,
     TooManyStops,
+    TooManyVouchers,
     UnavailableCharger,
     UnusableCharger,
     WalletDamaged,

@@ -11,6 +11,7 @@ mod projection;
 #[cfg(test)]
 mod typescript;
 mod views;
+mod vouchers;
 mod wallet;
 
 pub use files::Files;

@@ -6,6 +6,7 @@ use ts_rs::{Config, TS};
 
 use crate::contact::{ContactRequest, Purchase};
 use crate::views::*;
+use crate::vouchers::{Voucher, VoucherState};
 
 #[test]
 fn typescript_declarations_are_current() {
@@ -25,6 +26,8 @@ fn typescript_declarations_are_current() {
         SessionPhase::decl,
         SessionReading::decl,
         KnownSession::decl,
+        VoucherState::decl,
+        Voucher::decl,
         WalletSummary::decl,
         Purchase::decl,
         ContactRequest::decl,

@@ -8,6 +8,8 @@ use serde::Serialize;
 use ts_rs::TS;
 use wasm_bindgen::{JsError, JsValue};
 
+use crate::vouchers::{Voucher, describe_vouchers};
+
 pub(crate) fn convert_value(value: &impl Serialize) -> Result<JsValue, JsValue> {
     js_sys::JSON::parse(&serde_json::to_string(value).map_err(JsError::from)?)
 }
@@ -263,6 +265,10 @@ fn describe_session(session: &cowbridge_phone::KnownSession) -> KnownSession {
 #[serde(rename_all = "camelCase")]
 pub(crate) struct WalletSummary {
     is_enrolled: bool,
+    /// The wallet has only vouchers, and the office does not serve it.
+    is_guest: bool,
+    /// Oldest first.
+    vouchers: Vec<Voucher>,
     /// All credit, less debts.
     total_wh: i64,
     available: Vec<Credit>,
@@ -298,6 +304,8 @@ pub(crate) fn describe_wallet(phone: &Phone, time: i64) -> Result<WalletSummary,
     let balance = phone.get_balance(time);
     Ok(WalletSummary {
         is_enrolled: phone.get_driver().is_some(),
+        is_guest: phone.is_guest(),
+        vouchers: describe_vouchers(phone),
         total_wh: balance.get_total_wh(),
         available: describe_credits(&balance.available),
         in_transit: balance.in_transit.iter().map(describe_transit).collect(),

@@ -35,6 +35,8 @@ pub struct Outcome {
     pub sessions: Vec<SessionStatus>,
     /// The credit that this contact has set in transit.
     pub transfers: Vec<OrderedTransfer>,
+    /// The vouchers for which the charger has answered.
+    pub vouchers: Vec<crate::HeldVoucher>,
     /// All but `is_synced` is final.
     pub is_sale_done: bool,
     pub is_synced: bool,

@@ -24,6 +24,10 @@ pub enum PhoneError {
     NoUsualChargers(usize),
     #[error("stop_time={stop_time} is a day or more before time={time}")]
     PastStop { stop_time: i64, time: i64 },
+    #[error("the voucher is from another cooperative, or its link is damaged")]
+    ForeignVoucher,
+    #[error("the wallet already has {0} vouchers that are not redeemed; redeem or remove one first")]
+    TooManyVouchers(usize),
     #[error("the wallet already has {0} planned stops; cancel one first")]
     TooManyPlans(usize),
 }

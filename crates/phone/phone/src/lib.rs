@@ -46,6 +46,7 @@ mod upload_plan;
 mod usual_chargers;
 mod valley_upload;
 mod visits;
+mod vouchers;
 mod wallet;
 
 pub use backup::BackupFile;
@@ -67,3 +68,4 @@ pub use remote_purchase::RemotePurchase;
 pub use reserve::ReserveRequest;
 pub use sessions::KnownSession;
 pub use usual_chargers::Relocation;
+pub use vouchers::{HeldVoucher, VoucherAnswer};

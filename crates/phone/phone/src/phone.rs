@@ -37,7 +37,10 @@ fn decode_wallet(file: &str, version: u16, bytes: &[u8]) -> Result<Wallet, Stora
             let appended = encode(&([0_usize; 4], 0_u64, 0_i64, None::<()>, [0_usize; 2]));
             decode_wallet(file, 4, &[bytes, &appended].concat())
         }
-        4 => decode_stored(file, &[bytes, &encode(&ReserveSettings::default())].concat()),
+        4 => decode_stored(
+            file,
+            &[bytes, &encode(&(ReserveSettings::default(), Vec::<crate::HeldVoucher>::new()))].concat(),
+        ),
         WALLET_VERSION => decode_stored(file, bytes),
         found => Err(StorageError::UnsupportedVersion { file: file.into(), found, supported: WALLET_VERSION }),
     }

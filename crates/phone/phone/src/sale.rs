@@ -7,6 +7,7 @@ use crate::account_view::Basis;
 use crate::orders::Stop;
 use crate::prices::PriceCheck;
 use crate::receipts::UnseenPayment;
+use crate::vouchers::VoucherExchange;
 use crate::wallet::{OwnPayment, RECENT_GRANT_COUNT};
 use crate::{Outcome, Phone, PlugIn, PriceLimit, UnansweredPayment};
 
@@ -48,6 +49,7 @@ pub(crate) struct PhoneSale {
     payment_end: Option<u32>,
     /// Those that await their results.
     orders: Vec<Signed<TransferOrder>>,
+    vouchers: VoucherExchange,
 }
 
 impl PlugIn {
@@ -64,7 +66,7 @@ impl PhoneSale {
         phone: &mut Phone,
         link: &mut Link,
         outcome: &mut Outcome,
-        (mut plug_in, requests): (PlugIn, Requests),
+        (mut plug_in, mut requests): (PlugIn, Requests),
         binding: LinkBinding,
     ) -> Result<Option<Self>, ContactError> {
         let (Some(driver), Peer::Charger(charger)) = (phone.wallet.driver, binding.peer) else {
@@ -90,9 +92,12 @@ impl PhoneSale {
         let lacks_receipt =
             site.unanswered_payment.is_some() || is_purchase && phone.wallet.unseen_payments.contains_key(&charger);
         let stop = Stop { driver, charger, time, is_purchase, is_refused: false, escrow_wh: None, order_nonce: 0 };
+        requests.omits_orders |= phone.is_guest();
+        let vouchers = VoucherExchange::new(phone, charger, is_purchase || requests.needs_report);
         let has_business = || {
             is_purchase
                 || requests.needs_report
+                || !vouchers.is_empty()
                 || phone.needs_report(charger, time)
                 || !requests.omits_orders
                     && (phone.has_unanswered_orders() || !phone.propose_transfers(stop).is_empty())
@@ -119,6 +124,7 @@ impl PhoneSale {
         if !runs.is_empty() {
             link.send(&Message::Records(runs))?;
         }
+        vouchers.send_claims(phone, link, driver)?;
         if is_purchase {
             price_check.send_records(phone, link)?;
         }
@@ -139,6 +145,7 @@ impl PhoneSale {
             payment_count: site.payment_count,
             payment_end: None,
             orders: Vec::new(),
+            vouchers,
         }))
     }
 
@@ -192,10 +199,15 @@ impl PhoneSale {
         match (self.phase, message) {
             (Phase::Offer, Message::Offer(offer)) => self.handle_offer(phone, link, outcome, &offer)?,
             (Phase::Offer | Phase::Report, Message::Quote(quote)) => self.price_check.receive_quote(phone, quote)?,
+            (Phase::Offer, Message::VoucherResults(results)) => {
+                outcome.vouchers = self.vouchers.apply_results(phone, results, self.stop.time)?;
+            }
             // Precedes a refusal.
             (Phase::Offer, Message::Receipt(receipt)) => self.keep_lost_receipt(phone, &receipt)?,
             (Phase::Offer, Message::Refusal(refusal)) if refusal != Refusal::ConnectorUnavailable => {
-                self.plug_in.refuse_sale(outcome, refusal);
+                // Only the chargers of a guest's vouchers know their key.
+                let lacks_voucher = refusal == Refusal::UnknownKey && phone.is_guest();
+                self.plug_in.refuse_sale(outcome, if lacks_voucher { Refusal::NoEscrow } else { refusal });
                 self.phase = Phase::Done;
             }
             (Phase::Offer | Phase::Receipt { .. }, Message::Refusal(refusal)) => {
@@ -240,6 +252,7 @@ impl PhoneSale {
                     Some(receipt.terms.get_entry_id()).zip(self.price_check.find_receipt_rate(receipt))
                 }));
                 phone.store_rates(rates.into_iter().filter(|(payment, _)| payment.log == self.stop.charger), true)?;
+                outcome.vouchers.extend(self.vouchers.confirm_redemptions(phone, self.stop.time));
                 phone.apply_report(self.get_parties(), *report, self.stop.time)?;
                 // Credit that the report leaves here is from a grant or a transfer that has not reached the charger.
                 if let Some(Err(refusal @ Refusal::NoEscrow)) = &mut outcome.sale

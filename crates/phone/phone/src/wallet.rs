@@ -196,6 +196,7 @@ pub(crate) struct Wallet {
     pub executed_sources: BTreeSet<ChargerId>,
     // Format version 4 ends here.
     pub reserve: ReserveSettings,
+    pub vouchers: Vec<crate::HeldVoucher>,
 }
 
 impl Wallet {
@@ -231,6 +232,7 @@ impl Wallet {
             finality_witnesses: BTreeMap::new(),
             executed_sources: BTreeSet::new(),
             reserve: ReserveSettings::default(),
+            vouchers: Vec::new(),
         }
     }
 

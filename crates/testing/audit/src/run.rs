@@ -21,7 +21,7 @@ pub struct Run<'a> {
     pub survivors: Vec<ChargerId>,
     /// Indexed by driver.
     pub is_cheating: Vec<bool>,
-    /// Indexed by driver: the sum of top-up grants.
+    /// Indexed by driver: the sum of top-up grants and vouchers.
     pub caps_wh: Vec<i64>,
     /// Indexed by driver: the sum of debits in the final ledger.
     pub spent_wh: Vec<i64>,
@@ -81,7 +81,7 @@ impl<'a> Run<'a> {
         for fault in scenario.faults.iter().filter(|fault| fault.kind.is_cheating()) {
             run.is_cheating[fault.target as usize] = true;
         }
-        for grant in record.grants.iter().filter(|grant| grant.kind == GrantKind::Topup) {
+        for grant in record.grants.iter().filter(|grant| grant.kind != GrantKind::Replacement) {
             run.caps_wh[grant.driver as usize] += grant.amount_wh as i64;
         }
         record.ledger.iter().for_each(|row| run.logs[row.charger].push(row));

@@ -12,6 +12,7 @@ mod release_files;
 mod scripted;
 mod seeds;
 mod statements;
+mod vouchers;
 
 pub use branch::Branch;
 pub use certificates::ROUND_S;
@@ -25,3 +26,4 @@ pub use release_files::{PUBLICATION_DURATION_S, create_release};
 pub use scripted::{ScriptedCharger, ScriptedPhone};
 pub use seeds::run_seeds;
 pub use statements::UniformDraft;
+pub use vouchers::VOUCHER_WH;

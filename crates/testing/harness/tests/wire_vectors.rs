@@ -282,6 +282,7 @@ fn build_vectors() -> Vec<Value> {
     vectors.add_vector("message: record request", &request, encode(&Message::RecordRequest(request.clone())));
     add_checkpoint_vectors(&mut vectors, &directory, &charger_key, entry_hash);
     add_snapshot_vectors(&mut vectors);
+    add_voucher_vectors(&mut vectors, directory.get_network());
     add_tariff_vectors(&mut vectors);
     add_digest_vectors(&mut vectors, &directory);
     vectors.0
@@ -388,6 +389,36 @@ fn add_checkpoint_vectors(vectors: &mut Vectors, directory: &Directory, charger_
     vectors.add_vector("commitment", "the list above", encode(&list.compute_commitment()));
     let proposer = Checkpoint::select_proposer("north", 2, ChargerId::range(0..100));
     vectors.add_vector("proposer of a round", "valley north, round 2, validators 0 to 99", encode(&proposer.unwrap()));
+}
+
+fn add_voucher_vectors(vectors: &mut Vectors, network: &Hash) {
+    use cowbridge_protocol::{
+        Redemption, VoucherBlock, VoucherClaim, VoucherCode, VoucherHash, VoucherPage, derive_guest,
+    };
+    use cowbridge_sync::{VoucherRequest, VoucherResult};
+
+    let (charger, code) = (ChargerId(0), VoucherCode::from_secret(std::array::from_fn(|index| index as u8)));
+    let (key, driver_key) = (code.derive_key(network), SecretKey::from([9; 32]).get_public_key());
+    let voucher_key = key.get_public_key();
+    vectors.add_vector("public key of a voucher", code.to_string(), voucher_key.0);
+    let hashes = vec![VoucherHash::compute(network, charger, &voucher_key)];
+    let page = VoucherPage { charger, amount_wh: 50_000, value_minor: 2_000, hashes: hashes.clone() };
+    for (name, record) in [
+        ("body of a page with that voucher", PrivateRecord::VoucherPage(page)),
+        ("body of its block", PrivateRecord::VoucherBlock(VoucherBlock { charger, hashes })),
+    ] {
+        vectors.add_vector(name, &record, encode(&record));
+    }
+    let driver = derive_guest(&driver_key);
+    let claim = key.sign(network, VoucherClaim { charger, driver, driver_key });
+    vectors.add_message("claim of a guest", Message::Vouchers(vec![VoucherRequest { voucher_key, claim }]));
+    let result = VoucherResult::Redeemed { amount_wh: 50_000, value_minor: 2_000 };
+    vectors.add_message("voucher results", Message::VoucherResults(vec![result]));
+    let redemption = Redemption { index: 0, amount_wh: 50_000, guest_key: Some(driver_key) }.into();
+    let operations =
+        vec![Operation::OpenAccount { driver }, Operation::RedeemVoucher { account: 0, record: 3, redemption }];
+    let entry = Entry { elapsed_minutes: 0, operations };
+    vectors.add_vector("entry that redeems it", &entry, entry.encode(LedgerFormat::VERSION_3));
 }
 
 fn add_snapshot_vectors(vectors: &mut Vectors) {

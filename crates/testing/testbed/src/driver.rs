@@ -220,6 +220,20 @@ impl Driver {
         Ok(())
     }
 
+    /// Returns whether `seller` has sold a voucher in place of that top-up. A clone of the wallet presents it again and again.
+    pub(crate) fn buy_voucher(
+        &mut self,
+        amount_wh: u32,
+        time: i64,
+        seller: impl FnOnce(&TopUpRequest) -> anyhow::Result<Option<cowbridge_protocol::VoucherTicket>>,
+    ) -> anyhow::Result<bool> {
+        let Some(phone) = &mut self.phone else { return Ok(false) };
+        let Some(ticket) = seller(&phone.request_top_up(amount_wh, time))? else { return Ok(false) };
+        phone.add_voucher(ticket)?;
+        self.update_backup();
+        Ok(true)
+    }
+
     pub fn lose_phone(&mut self) {
         (self.phone, self.state.backup) = (None, None);
         self.state.lost_phone_count += 1;

@@ -24,6 +24,7 @@ mod successor_logs;
 mod tamper;
 mod treasurer;
 mod update_observer;
+mod vouchers;
 mod wallet_comparison;
 mod world;
 

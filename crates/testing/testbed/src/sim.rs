@@ -281,6 +281,11 @@ impl Simulation<'_> {
     }
 
     fn top_up(&self, driver: u32, topup: (usize, u32), time: i64) -> anyhow::Result<()> {
+        let sell_voucher = |request: &_| self.clerk.lock().sell_voucher(driver, request, time);
+        let sells_vouchers = self.clerk.lock().treasurer.sells_vouchers();
+        if sells_vouchers && self.drivers[driver as usize].lock().buy_voucher(topup.1, time, sell_voucher)? {
+            return Ok(());
+        }
         let office = &mut |request: &_, index| self.clerk.lock().top_up(driver, request, index, time);
         self.drivers[driver as usize].lock().top_up(topup, time, office)
     }

@@ -49,6 +49,8 @@ pub enum OfficeCommandKind {
     /// Declares the quorum sets to be the planner's, as after `office init`, so that the office keeps them fit by itself.
     /// Otherwise they count as written by hand. It stands for the whole run.
     DeclarePlannedSets,
+    /// In `sim`, makes each driver buy one top-up as a voucher. It stands for the whole run.
+    SellVouchers,
     DeclareRoads(Vec<Road>),
     /// Declares `charger` unavailable in `times`, unless those are over or it has stopped.
     DeclareOutage {
@@ -136,6 +138,10 @@ impl Treasurer {
         Installation { has_planned_sets: self.commands.iter().any(is_declaration), ..Installation::default() }
     }
 
+    pub fn sells_vouchers(&self) -> bool {
+        self.commands.iter().any(|command| matches!(command.kind, OfficeCommandKind::SellVouchers))
+    }
+
     /// Lists the chargers with a retirement notice at `time`, each with the end of its grace period.
     pub fn list_retirement_notices(&self, time: i64) -> impl Iterator<Item = (ChargerId, i64)> {
         self.commands.iter().take_while(move |command| command.time <= time).filter_map(|command| match command.kind {
@@ -178,7 +184,9 @@ impl Treasurer {
                         LogAbandoner::new(office).sign_abandonment(draft, true, time)?;
                     }
                 }
-                OfficeCommandKind::RetireCharger { .. } | OfficeCommandKind::DeclarePlannedSets => {}
+                OfficeCommandKind::RetireCharger { .. }
+                | OfficeCommandKind::DeclarePlannedSets
+                | OfficeCommandKind::SellVouchers => {}
                 &OfficeCommandKind::DeclareOutage { charger, ref times } => {
                     if time < times.end && office.get_node().is_in_good_standing(charger) {
                         let outages = ChargerOutages::new(office).draft_declaration(charger, times.clone(), time)?;

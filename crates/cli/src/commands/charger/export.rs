@@ -201,6 +201,7 @@ fn get_amount_wh(kind: &PostingKind) -> Option<u32> {
         | PostingKind::Repayment { amount_wh }
         | PostingKind::TransferOut { amount_wh, .. }
         | PostingKind::Recall { amount_wh, .. }
+        | PostingKind::RedeemVoucher { amount_wh, .. }
         | PostingKind::TransferIn { amount_wh, .. } => Some(amount_wh),
         PostingKind::Close { paid_wh, returned_wh, .. } => Some(paid_wh - returned_wh),
         _ => None,

@@ -29,6 +29,7 @@ mod serve;
 mod service_list;
 mod staff;
 mod validators;
+mod vouchers;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -95,6 +96,9 @@ enum Command {
     /// Show or change the chargers that validate each valley's logs
     #[command(subcommand)]
     Validators(validators::Command),
+    /// Issue, print, settle and block vouchers
+    #[command(subcommand)]
+    Vouchers(vouchers::Command),
     /// Show or declare the roads that may close, so that validator sets stay on one side of them
     #[command(subcommand)]
     Roads(roads::Command),
@@ -173,6 +177,7 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
         Command::Bank(command) => bank::run_command(client, command)?,
         Command::Staff(command) => staff::run_command(client, command)?,
         Command::Validators(command) => validators::run_command(client, command)?,
+        Command::Vouchers(command) => vouchers::run_command(client, command)?,
         Command::Roads(command) => roads::run_command(client, command)?,
         Command::Backup(command) => backup::run_command(client, command)?,
         Command::Recovery(command) => recovery::run_command(client, command)?,

@@ -9,6 +9,7 @@ mod reserve;
 mod session;
 mod top_up;
 mod usual_chargers;
+mod voucher;
 mod wallet;
 
 use std::process::ExitCode;
@@ -45,6 +46,9 @@ enum Command {
     Reserve(reserve::Command),
     /// Show or change the chargers where the driver usually charges. Credit follows a change
     UsualChargers(usual_chargers::Arguments),
+    /// Add, redeem or list vouchers
+    #[command(subcommand)]
+    Voucher(voucher::Command),
     /// Write the wallet, with its secret key, to a file
     Backup(wallet::BackupArguments),
     /// Create a wallet from a backup
@@ -52,6 +56,12 @@ enum Command {
 }
 
 pub fn run_command(Arguments { directory, command }: Arguments) -> anyhow::Result<ExitCode> {
+    if matches!(command, Command::TopUp(top_up::Command::Request(_)) | Command::Plan(_) | Command::Reserve(_)) {
+        anyhow::ensure!(
+            !directory.inspect_phone()?.is_guest(),
+            "a guest's wallet holds only vouchers, each at its charger; a member needs another wallet from `phone init`"
+        );
+    }
     match command {
         Command::Init(arguments) => wallet::create_wallet(&directory, arguments),
         Command::TopUp(command) => top_up::run_command(&directory, command),
@@ -62,6 +72,7 @@ pub fn run_command(Arguments { directory, command }: Arguments) -> anyhow::Resul
         Command::Plan(arguments) => plan::run_command(&directory, arguments),
         Command::Reserve(command) => reserve::run_command(&directory, command),
         Command::UsualChargers(arguments) => usual_chargers::run_command(&directory, arguments),
+        Command::Voucher(command) => voucher::run_command(&directory, command),
         Command::Backup(arguments) => wallet::back_up_wallet(&directory, arguments),
         Command::Restore(arguments) => wallet::restore_wallet(&directory, arguments),
     }

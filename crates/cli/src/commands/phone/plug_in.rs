@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use super::balance::{describe_credits, format_credit};
 use super::directory::PhoneDirectory;
 use super::receipts::{describe_receipt, format_receipt};
+use super::voucher::{describe_vouchers, format_voucher};
 use crate::units::{format_kwh, format_time, parse_kwh};
 
 const MAX_SUGGESTION_COUNT: usize = 3;
@@ -117,6 +118,7 @@ fn format_nearest_credit(phone: &Phone, credits: &[Credit]) -> String {
 }
 
 fn print_text(phone: &Phone, report: &PlugInReport, requested_wh: u32, nearest_credit: &[Credit]) {
+    report.outcome.vouchers.iter().for_each(|voucher| println!("{}", format_voucher(phone, voucher)));
     if let Some(Ok(receipt)) = &report.outcome.sale {
         println!("Paid {}", format_receipt(phone, receipt));
         if receipt.terms.paid_wh < requested_wh {
@@ -155,6 +157,7 @@ fn print_json(phone: &Phone, report: &PlugInReport, nearest_credit: &[Credit]) {
         "refusal": refusal.map(|refusal| json!({ "cause": refusal, "message": refusal.to_string() })),
         "nearest_credit": describe_credits(phone, nearest_credit),
         "transfers": Value::from_iter(report.outcome.transfers.iter().map(describe_transfer)),
+        "vouchers": describe_vouchers(phone, &report.outcome.vouchers),
         "is_synced": report.outcome.is_synced,
         "error": report.error.as_ref().map(ToString::to_string),
         "sent_bytes": report.link.sent_bytes,

@@ -216,6 +216,7 @@ impl<'a> AccountReporter<'a> {
                 outflow_wh += match posting.kind {
                     PostingKind::Payment { amount_wh } | PostingKind::Recall { amount_wh, .. } => amount_wh.into(),
                     PostingKind::Close { returned_wh, .. } => -i64::from(returned_wh),
+                    PostingKind::RedeemVoucher { amount_wh, .. } => -i64::from(amount_wh),
                     PostingKind::TransferIn { source, sequence, .. } => {
                         let taken = later_transfers.remove(&EntryId { log: source, sequence });
                         is_exact &= taken.is_some();

@@ -81,6 +81,7 @@ impl Sums {
             // These need the driver, or change more than a delta can hold.
             if let Operation::TransferOut { account, .. }
             | Operation::TransferIn { account, .. }
+            | Operation::RedeemVoucher { account, .. }
             | Operation::BindKey { account, .. }
             | Operation::AdvancedPayment { account, .. }
             | Operation::ExtendedPayment { account, advanced_wh: 1.., .. } = *operation
@@ -123,6 +124,7 @@ impl Sums {
                 let OpenSession { account, .. } = self.open_sessions.remove(session_index as usize);
                 self.add_inflow(account, returned_wh);
             }
+            Operation::RedeemVoucher { account, ref redemption, .. } => self.add_inflow(account, redemption.amount_wh),
             Operation::Recall { account, amount_wh, .. } => {
                 self.spend_escrow(account).add_outflow(amount_wh);
                 let total_wh = find_or_insert(&mut self.recalls_wh, account);

@@ -39,6 +39,7 @@ mod transfers;
 mod validation;
 mod valley_snapshots;
 mod valley_states;
+mod voucher_index;
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;

@@ -19,6 +19,7 @@ use super::RecordLookup;
 use super::allowances::AllowanceIndex;
 use super::archive::Damage;
 use super::archive_index::ArchiveIndex;
+use super::voucher_index::VoucherIndex;
 use crate::Replica;
 
 /// Older arrivals go to a phone only if it asks for them.
@@ -42,6 +43,7 @@ pub(crate) struct RecordIndex {
 pub(crate) struct RecordRetention {
     sparse: Vec<std::ops::Range<RecordNumber>>,
     watermark: Option<RecordNumber>,
+    vouchers: VoucherIndex,
 }
 
 #[derive(Default)]
@@ -51,6 +53,7 @@ pub(crate) struct Records {
     pub sparse: RecordSet,
     /// The newest [`PrivateRecord::BackupWatermark`].
     pub watermark: Option<RecordNumber>,
+    pub vouchers: VoucherIndex,
     pub index: RecordIndex,
     pub unarchived: BTreeSet<RecordNumber>,
     /// The records in `unarchived` and in `arrivals`.
@@ -149,7 +152,11 @@ impl Replica {
     }
 
     pub(crate) fn describe_record_retention(&self) -> RecordRetention {
-        RecordRetention { sparse: self.records.sparse.iter().cloned().collect(), watermark: self.records.watermark }
+        RecordRetention {
+            sparse: self.records.sparse.iter().cloned().collect(),
+            watermark: self.records.watermark,
+            vouchers: self.records.vouchers.clone(),
+        }
     }
 
     /// Adds the archived records of a snapshot.
@@ -157,9 +164,9 @@ impl Replica {
         &mut self,
         index: RecordIndex,
         held_runs: Vec<std::ops::Range<RecordNumber>>,
-        RecordRetention { sparse, watermark }: RecordRetention,
+        RecordRetention { sparse, watermark, vouchers }: RecordRetention,
     ) {
-        (self.records.index, self.records.watermark) = (index, watermark);
+        (self.records.index, self.records.watermark, self.records.vouchers) = (index, watermark, vouchers);
         self.records.sparse.extend(sparse);
         self.records.held.extend(held_runs);
         // Release 0.3.0 took them from any visitor.
@@ -316,6 +323,7 @@ impl Replica {
         self.apply_public_record(record);
         let number = record.value.number;
         let private_record = record.value.read_private(self.directory.get_network(), self.get_ledger_keys());
+        private_record.iter().for_each(|record| self.records.vouchers.insert_record(number, record, self.own_log));
         let index = &mut self.records.index;
         index.allowances.insert_record(number, private_record.as_ref(), self.own_log);
         match private_record {

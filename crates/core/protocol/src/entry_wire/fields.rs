@@ -29,18 +29,18 @@ pub(super) enum Kind {
     ContinueLog,
     SelectRate,
     FaultReport,
+    RedeemVoucher,
     /// An index beyond [`KINDS`], which is left to a later release.
     Unknown(u8),
 }
 
 #[rustfmt::skip]
-pub(super) const KINDS: [Kind; 25] = [
+pub(super) const KINDS: [Kind; 26] = [
     Kind::Close, Kind::Payment, Kind::OpenAccount, Kind::TransferOut, Kind::Deposit, Kind::TransferIn,
     Kind::OpenChannel, Kind::ExpiringRequest, Kind::TransferRequest, Kind::AdvancedPayment, Kind::BindKey,
     Kind::ExtendedPayment, Kind::SelectEpoch, Kind::Report, Kind::SwitchPlan, Kind::CiteAllowance, Kind::Recall,
     Kind::ExtendedReport, Kind::SelectFormat, Kind::RelativeDeposit, Kind::SelectKey, Kind::EndLog, Kind::ContinueLog,
-    Kind::SelectRate,
-    Kind::FaultReport,
+    Kind::SelectRate, Kind::FaultReport, Kind::RedeemVoucher,
 ];
 
 impl Kind {

@@ -9,10 +9,11 @@ pub(crate) mod format_3;
 
 use self::fields::{Context, ENERGY_UNITS_WH, Energy, FieldReader, FieldWriter, Flag, Kind, Number};
 use crate::codec::{encode, require_range};
+use crate::voucher::VOUCHER_INDEX_BITS;
 use crate::{
     ChargerId, ChargerReport, Claim, DecodeError, DriverId, Entry, Epoch, FaultReport, KeyId, LedgerFormat,
-    MAX_AMOUNT_WH, OPENED_ACCOUNT, Operation, RateId, RateSelection, RecordNumber, Resources, Signature, Signed,
-    SoftwareVersion, TransferOrder,
+    MAX_AMOUNT_WH, OPENED_ACCOUNT, Operation, PublicKey, RateId, RateSelection, RecordNumber, Redemption, Resources,
+    Signature, Signed, SoftwareVersion, TransferOrder,
 };
 
 struct EntryWriter<W> {
@@ -224,6 +225,14 @@ impl<W: FieldWriter> EntryWriter<W> {
                 self.write_bytes(&[bytes.len().try_into().expect("FaultReport::new bounds the length")]);
                 self.write_bytes(&bytes);
             }
+            Operation::RedeemVoucher { account, record, ref redemption } => {
+                self.write_kind_and_account(Kind::RedeemVoucher, account);
+                self.write_record(record);
+                self.fields.write_bits(redemption.index.into(), VOUCHER_INDEX_BITS);
+                self.write_energy(Energy::Moved, redemption.amount_wh);
+                self.fields.write_bits(redemption.guest_key.is_some().into(), 1);
+                redemption.guest_key.iter().for_each(|key| self.write_bytes(&key.0));
+            }
             Operation::Report(ref report) => self.write_report(report),
             Operation::ExpiringRequest(ref order) => self.write_order(Kind::ExpiringRequest, order),
             Operation::TransferRequest(ref order) => {
@@ -341,6 +350,15 @@ impl<'a, R: FieldReader<'a>> EntryReader<R> {
         FaultReport::decode(&bytes?)
     }
 
+    #[cold]
+    fn read_redemption(&mut self) -> Result<Redemption, DecodeError> {
+        Ok(Redemption {
+            index: self.fields.read_bits(VOUCHER_INDEX_BITS)? as u8,
+            amount_wh: self.read_energy(Energy::Moved)?,
+            guest_key: (self.fields.read_bits(1)? == 1).then(|| self.read_array().map(PublicKey)).transpose()?,
+        })
+    }
+
     fn read_order(&mut self) -> Result<TransferOrder, DecodeError> {
         Ok(TransferOrder {
             driver: DriverId(self.fields.read_number(Number::Driver)?),
@@ -433,6 +451,11 @@ impl<'a, R: FieldReader<'a>> EntryReader<R> {
             Kind::SelectRate => Operation::SelectRate(self.read_rate_selection()?),
             Kind::SwitchPlan => Operation::SwitchPlan { record: self.read_record()? },
             Kind::FaultReport => Operation::FaultReport(self.read_fault_report()?.into()),
+            Kind::RedeemVoucher => Operation::RedeemVoucher {
+                account: self.read_account(kind)?,
+                record: self.read_record()?,
+                redemption: self.read_redemption()?.into(),
+            },
             Kind::Report => Operation::Report(self.read_report(false)?),
             Kind::ExtendedReport => Operation::Report(self.read_report(true)?),
             Kind::ExpiringRequest => Operation::ExpiringRequest(self.read_order()?),

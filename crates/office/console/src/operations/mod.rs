@@ -18,6 +18,7 @@ pub mod recovery;
 pub mod roads;
 pub mod staff;
 pub mod transfers;
+pub mod vouchers;
 
 use cowbridge_office_service::imports::InputFile;
 use cowbridge_tables::TableWriter;
@@ -105,6 +106,14 @@ pub const OPERATIONS: &[&Operation] = &[
     &transfers::CREATE_PAYMENT_FILE,
     &transfers::MARK_PAID,
     &transfers::REJECT_ORDER,
+    &vouchers::BLOCK_VOUCHERS,
+    &vouchers::ISSUE_VOUCHERS,
+    &vouchers::PRINT_VOUCHERS,
+    &vouchers::REFUND_VOUCHERS,
+    &vouchers::SELL_VOUCHERS,
+    &vouchers::SETTLE_VOUCHERS,
+    &vouchers::UNSELL_VOUCHERS,
+    &vouchers::WRITE_OFF_VOUCHERS,
 ];
 
 pub struct Operation {

@@ -15,6 +15,7 @@ mod restore;
 mod search;
 mod service;
 mod today;
+mod vouchers;
 
 use axum::response::Response;
 
@@ -47,6 +48,8 @@ pub const PAGES: &[Route<Page>] = &[
     ("/statements", books::render_statement_list),
     ("/transactions", bank::render_all_transactions),
     ("/validators", policies::render_validators),
+    ("/vouchers", vouchers::render_batches),
+    ("/vouchers/batch", vouchers::render_batch),
 ];
 
 /// Responses without the console's frame.

@@ -71,7 +71,11 @@ impl TaskList<'_> {
             );
         }
         for caveat in &books.caveats {
-            let url = if matches!(caveat, Caveat::LateSales { .. }) { "/proofs" } else { "/books" };
+            let url = match caveat {
+                Caveat::LateSales { .. } => "/proofs",
+                Caveat::VouchersInDoubt { .. } => "/vouchers",
+                _ => "/books",
+            };
             self.add_task(Severity::Error, url, explain_message(self.view, &caveat.to_string()));
         }
         if let Some(duration_s) = backlog

@@ -81,6 +81,8 @@ impl Bookkeeper {
                 && charger == successor
             {
                 RestoreHold::new(treasury).cancel_restored_retirement(charger)?;
+            } else {
+                cowbridge_treasury::VoucherBooks::new(treasury).store_record(office, number, time)?;
             }
         }
         (position.record_count, position.unstored_records) = (applied.len(), Arc::default());

@@ -26,6 +26,7 @@ impl Bookkeeper {
             books.load_retirements()?;
             books.load_compensations()?;
             books.refresh_balances(time)?;
+            cowbridge_treasury::VoucherBooks::new(&books.treasury).book_redemptions(&books.office, time)?;
             SessionIndex::new(&books.treasury).book_late_sales(time)?;
             books.refresh_sessions(time)?;
             Tenures::new(&books.treasury).mark_doubtful_estimates()?;

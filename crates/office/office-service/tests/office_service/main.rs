@@ -46,5 +46,6 @@ mod simulated_bank;
 mod snapshots;
 mod status_reports;
 mod validators;
+mod vouchers;
 mod waiting_times;
 mod wallet_answers;

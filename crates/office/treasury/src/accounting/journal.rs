@@ -45,6 +45,13 @@ pub enum Account {
     HostCosts,
     MakeGoods,
     Losses,
+    /// For the vouchers that they have sold, less their commission.
+    OwedBySellers,
+    /// Redeemed although blocked, until the treasurer decides who bears them.
+    VouchersInDoubt,
+    /// Sold, and neither redeemed nor refunded.
+    SoldVouchers,
+    VoucherCommissions,
 }
 
 impl Account {

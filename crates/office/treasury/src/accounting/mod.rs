@@ -24,4 +24,5 @@ pub(crate) mod reversals;
 pub(crate) mod sales;
 pub(crate) mod surplus;
 pub(crate) mod tenures;
+pub(crate) mod vouchers;
 pub(crate) mod withholdings;

@@ -151,7 +151,7 @@ pub fn format_day(day: i64) -> String {
 }
 
 /// Returns what `value_minor` buys, rounded down. Any money buys at least 1 Wh.
-pub(crate) fn compute_energy_wh(value_minor: i64, price_minor_per_kwh: i64) -> i64 {
+pub fn compute_energy_wh(value_minor: i64, price_minor_per_kwh: i64) -> i64 {
     (value_minor * 1_000 / price_minor_per_kwh).clamp(value_minor.signum(), MAX_AMOUNT_WH.into())
 }
 

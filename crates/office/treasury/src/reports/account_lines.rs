@@ -6,7 +6,8 @@ use crate::Account::{self, *};
 use crate::{MemberRow, Result, Treasury};
 
 /// The kind of a journal entry, its debited and its credited account, and its text. The opposite entry is negative.
-const LINE_TEXTS: [(&str, Account, Account, &str); 15] = [
+const LINE_TEXTS: [(&str, Account, Account, &str); 16] = [
+    ("voucher redeemed", SoldVouchers, PrepaidCredit, "Voucher redeemed"),
     ("closure", PrepaidCredit, WrittenOffCredit, "Account closed, with this credit left"),
     ("write-off", PrepaidCredit, WrittenOffCredit, "Credit in doubt"),
     ("refund", WrittenOffCredit, RefundsOwed, "Refund of the credit"),

@@ -114,6 +114,8 @@ pub struct MemberAccount {
     pub forgiven_debts: Vec<ForgivenDebt>,
     pub credit_in_doubt: Vec<CreditInDoubt>,
     pub owed_credits: Vec<OwedCredit>,
+    /// In hexadecimal, those of the vouchers that `credit` includes.
+    pub voucher_hashes: Vec<String>,
     /// By ascending period.
     pub sellers: Vec<Seller>,
     /// Those of the booked sessions, and all in the valleys where the wallet last placed credit.
@@ -200,6 +202,10 @@ impl<'a> MemberAccounts<'a> {
             owed_credits: (Grants::new(self.treasury).list_owed_grants(Some(driver))?.into_iter())
                 .map(|OwedGrant { time, amount_wh, value_minor, .. }| OwedCredit { time, amount_wh, value_minor })
                 .collect(),
+            voucher_hashes: self.treasury.query_rows(
+                "SELECT lower(hex(hash)) FROM voucher_redemptions WHERE driver = ? ORDER BY id",
+                [driver],
+            )?,
             sellers: self
                 .treasury
                 .query_rows("SELECT *, vat_number AS vatNumber FROM organizations ORDER BY period", [])?,

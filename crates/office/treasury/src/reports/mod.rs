@@ -11,3 +11,4 @@ pub(crate) mod reconciliation;
 pub(crate) mod search;
 pub(crate) mod sites;
 pub(crate) mod statement;
+pub(crate) mod vouchers;

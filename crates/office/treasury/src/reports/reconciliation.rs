@@ -15,7 +15,7 @@ use crate::{
 const MAX_LEDGER_AGE_DAYS: i64 = 7;
 
 /// Each account with the sum of its subledger, debits positive.
-const SUBLEDGERS: [(Account, &str); 12] = [
+const SUBLEDGERS: [(Account, &str); 16] = [
     (
         Account::Bank,
         "SELECT sum(amount_minor) FROM (SELECT amount_minor FROM bank_transactions
@@ -42,6 +42,14 @@ const SUBLEDGERS: [(Account, &str); 12] = [
          UNION ALL SELECT payable_minor + withheld_minor FROM open_payouts)",
     ),
     (Account::WithheldPayouts, "SELECT -sum(amount_minor) FROM withheld_payouts"),
+    (
+        Account::OwedBySellers,
+        "SELECT sum(amount_minor) FROM (SELECT is_sold * (value_minor - commission_minor) AS amount_minor FROM voucher_states
+         UNION ALL SELECT -amount_minor FROM voucher_settlements)",
+    ),
+    (Account::VouchersInDoubt, "SELECT sum(value_minor) FROM voucher_states WHERE state = 'in_doubt'"),
+    (Account::SoldVouchers, "SELECT -sum(value_minor) FROM voucher_states WHERE state IN ('sold', 'sold_and_blocked')"),
+    (Account::VoucherCommissions, "SELECT sum(is_sold * commission_minor) FROM voucher_states"),
 ];
 
 /// Running totals over one driver or all.
@@ -132,6 +140,10 @@ pub enum Caveat {
     UnmatchedGrants { grant_count: u32 },
     #[error("{sale_count} sales of retired chargers are not booked; accept or reject them, see `office late-sales`")]
     LateSales { sale_count: u32 },
+    #[error(
+        "{voucher_count} blocked vouchers have been redeemed; record them as sold or write them off, see `office vouchers list`"
+    )]
+    VouchersInDoubt { voucher_count: u32 },
     #[error("the handover at charger={charger:?} needs its first entry, because its position in the log is in doubt")]
     DoubtfulHandover { charger: String },
 }
@@ -255,12 +267,14 @@ impl<'a> Reconciler<'a> {
         let age_days = ledger_time.map_or(0, |ledger_time| (time - ledger_time) / DAY_S);
         let grant_count = MissingCredit::new(self.treasury).count_unmatched_grants()?;
         let sale_count = self.treasury.query_row("SELECT count(*) FROM open_late_sales", [])?;
+        let voucher_count = crate::VoucherReports::new(self.treasury).count_vouchers_in_doubt()?;
         let caveats = [
             (age_days > MAX_LEDGER_AGE_DAYS).then_some(Caveat::StaleLedger { age_days }),
             problem.map(|problem| Caveat::IncompleteLedger { problem }),
             record_problem.map(|problem| Caveat::IncompleteRecords { problem }),
             (grant_count > 0).then_some(Caveat::UnmatchedGrants { grant_count }),
             (sale_count > 0).then_some(Caveat::LateSales { sale_count }),
+            (voucher_count > 0).then_some(Caveat::VouchersInDoubt { voucher_count }),
             crate::Tenures::new(self.treasury)
                 .list_doubtful_handovers()?
                 .pop()

@@ -56,7 +56,7 @@ fn check_log_prefixes(run: &Run, findings: &mut Findings) {
 /// from credit that existed at the time or from a rescue allowance. Other chargers are exempt, because credit spent
 /// there may be replaced.
 fn check_deliveries(run: &Run, findings: &mut Findings) {
-    let mut topups: Vec<_> = run.record.grants.iter().filter(|grant| grant.kind == GrantKind::Topup).collect();
+    let mut topups: Vec<_> = run.record.grants.iter().filter(|grant| grant.kind != GrantKind::Replacement).collect();
     topups.sort_by_key(|grant| grant.time);
     let mut topups = topups.into_iter().peekable();
     let mut remaining_wh = vec![0; run.caps_wh.len()];
@@ -130,6 +130,7 @@ pub fn check_conservation(run: &Run, findings: &mut Findings) {
             format!("office_ledger.csv has other rows for {}", run.describe_entry(entry[0].charger, entry[0].sequence))
         });
     }
+    let unredeemed_wh = super::vouchers::list_unredeemed_wh(run);
     let mut balances = vec![None; run.caps_wh.len()];
     for row in rows {
         findings.require(balances[row.driver as usize].replace(*row).is_none(), || {
@@ -139,7 +140,8 @@ pub fn check_conservation(run: &Run, findings: &mut Findings) {
     for (driver, id) in run.scenario.driver_ids.iter().enumerate() {
         let Balance { granted_wh, spent_wh, escrow_wh, in_transit_wh, written_off_wh, .. } =
             balances[driver].unwrap_or_default();
-        let (cap_wh, debit_wh) = (run.caps_wh[driver], run.office_spent_wh[driver]);
+        let cap_wh = run.caps_wh[driver] - unredeemed_wh.get(&(driver as u32)).unwrap_or(&0);
+        let debit_wh = run.office_spent_wh[driver];
         findings.require(granted_wh == cap_wh, || {
             format!("driver_id={id} has granted_wh={granted_wh} in balances.csv and {cap_wh} in grants.csv")
         });

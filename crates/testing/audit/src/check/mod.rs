@@ -7,6 +7,7 @@ mod convergence;
 mod credit;
 mod proofs;
 mod receipts;
+mod vouchers;
 
 use std::fmt;
 
@@ -27,7 +28,7 @@ struct Check {
 }
 
 #[rustfmt::skip]
-const CHECKS: [Check; 14] = [
+const CHECKS: [Check; 15] = [
     Check { name: "receipts_durable", promise: Some(1), evaluate: receipts::check_durability,
         statement: "Every receipt of an honest charger is in the final ledger, unless all copies were lost." },
     Check { name: "no_conflicting_finality", promise: Some(2), evaluate: agreement::check_conflicts,
@@ -52,6 +53,8 @@ const CHECKS: [Check; 14] = [
         statement: "For each driver, granted = spent + in escrow + in transit + written off." },
     Check { name: "allowances_respected", promise: None, evaluate: allowances::check_limits,
         statement: "No charger advances more than its signed rescue allowance, in all or to one driver." },
+    Check { name: "vouchers_single_use", promise: None, evaluate: vouchers::check_redemptions,
+        statement: "No voucher is redeemed twice." },
     Check { name: "window_respected", promise: None, evaluate: completeness::check_windows,
         statement: "No contact exceeds its window." },
     Check { name: "record_complete", promise: None, evaluate: completeness::check_completeness,

@@ -113,6 +113,8 @@ pub struct Grant {
 pub enum GrantKind {
     /// Raises the driver's cap.
     Topup,
+    /// Raises the cap of a driver who has bought a voucher. A run sells each driver at most one.
+    Voucher,
     /// Reissues stranded credit and leaves the cap unchanged.
     Replacement,
 }

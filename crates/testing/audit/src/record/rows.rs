@@ -131,6 +131,7 @@ impl RecordRow for Grant {
     fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         let kind = match self.kind {
             GrantKind::Topup => "topup",
+            GrantKind::Voucher => "voucher",
             GrantKind::Replacement => "replacement",
         };
         writer.write_row(&[&self.time, &scenario.get_driver_id(self.driver), &self.amount_wh, &kind])
@@ -144,8 +145,9 @@ impl RecordRow for Grant {
             amount_wh: parse_energy(amount)?.try_into().map_err(|_| amount.reject("is negative"))?,
             kind: match kind.require_text()?.to_ascii_lowercase().as_str() {
                 "topup" => GrantKind::Topup,
+                "voucher" => GrantKind::Voucher,
                 "replacement" => GrantKind::Replacement,
-                _ => return Err(kind.reject("is not one of topup, replacement")),
+                _ => return Err(kind.reject("is not one of topup, voucher, replacement")),
             },
         })
     }

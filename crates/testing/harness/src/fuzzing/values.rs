@@ -76,6 +76,12 @@ pub fn generate_operation(input: &mut Unstructured) -> Result<Operation> {
             let fault = Fault { connector: account as u16, cause, is_out_of_service: input.arbitrary()?, vendor_code };
             Operation::FaultReport(FaultReport::new(vec![DatedFault { fault, start_minute: number }]).into())
         }
+        9 if input.ratio(1, 2)? => {
+            let guest_key = input.arbitrary::<Option<[u8; 32]>>()?.map(cowbridge_protocol::PublicKey);
+            let redemption =
+                cowbridge_protocol::Redemption { index: input.int_in_range(0..=15)?, amount_wh: OPENING_WH, guest_key };
+            Operation::RedeemVoucher { account, record: number.into(), redemption: redemption.into() }
+        }
         9 => Operation::SelectFormat,
         10 => Operation::RelativeDeposit { account, distance: number as i32 },
         _ if input.arbitrary()? => Operation::ExpiringRequest(generate_order(input)?),

@@ -91,6 +91,7 @@ mod validity;
 mod valley_digests;
 mod valley_snapshots;
 mod valley_states;
+mod vouchers;
 mod wallet;
 mod wallet_backups;
 mod wide_quorum_sets;

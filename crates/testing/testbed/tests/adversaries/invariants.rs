@@ -136,9 +136,9 @@ impl Escrows {
     fn apply_posting(&mut self, log: ChargerId, sequence: u32, posting: &Posting) -> anyhow::Result<()> {
         let driver = posting.driver;
         let change_wh = match posting.kind {
-            PostingKind::OpenAccount { opening_wh: amount_wh } | PostingKind::Deposit { amount_wh, .. } => {
-                amount_wh.into()
-            }
+            PostingKind::OpenAccount { opening_wh: amount_wh }
+            | PostingKind::Deposit { amount_wh, .. }
+            | PostingKind::RedeemVoucher { amount_wh, .. } => amount_wh.into(),
             PostingKind::TransferOut { destination, amount_wh } => {
                 self.transfers.insert((log, sequence), Transfer { destination, driver, amount_wh });
                 -i64::from(amount_wh)

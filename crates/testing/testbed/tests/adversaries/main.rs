@@ -17,3 +17,4 @@ mod short_contacts;
 mod swarm;
 mod traces;
 mod twins;
+mod vouchers;

@@ -77,6 +77,8 @@ impl LiveRecords {
                 self.allowances.extend(chargers.map(|charger| (charger, number)));
             }
             Some(PrivateRecord::Recall(recall)) if !recall.limits_wh.iter().any(|&(it, _)| is_in_valley(it)) => {}
+            Some(PrivateRecord::VoucherPage(page)) if !is_in_valley(page.charger) => {}
+            Some(PrivateRecord::VoucherBlock(block)) if !is_in_valley(block.charger) => {}
             Some(PrivateRecord::BackupWatermark(_)) => self.watermark = Some(number),
             _ => self.keep_record(number),
         }
