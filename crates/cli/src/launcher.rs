@@ -25,7 +25,7 @@ fn find_charger_config(arguments: &[OsString]) -> Option<PathBuf> {
         option => ["--config=", "-c=", "-c"].iter().find_map(|prefix| option.strip_prefix(prefix)).map(PathBuf::from),
     });
     let opens_stores = match command.to_str()? {
-        "charger" => options.first()? != "install",
+        "charger" => !matches!(options.first()?.to_str()?, "check-board" | "install"),
         "proof" => options.first()? == "export" || path.is_some(),
         _ => false,
     };

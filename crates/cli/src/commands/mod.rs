@@ -18,6 +18,7 @@ mod planner_inputs;
 mod progress;
 mod proof;
 mod release;
+#[cfg(feature = "testbed")]
 mod replay;
 #[cfg(feature = "testbed")]
 mod scenario;

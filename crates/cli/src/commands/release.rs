@@ -70,6 +70,9 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             let next_keys = next_keys.as_deref().map(read_keys).transpose()?;
             let manifest = Manifest { next_keys, ..Manifest::new(version, target, &executable) };
             let base = base.as_deref().map(read_file).transpose()?;
+            if let Some(base_target) = base.as_deref().and_then(find_target) {
+                ensure!(base_target == target, "--base is built for target={base_target}, not for target={target}");
+            }
             write_release(&output, &ReleaseFile::create(manifest, &executable, base.as_deref())?)?;
         }
         Command::Sign { file: path, executable, base, next_keys, key } => {

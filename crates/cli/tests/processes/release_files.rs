@@ -67,7 +67,9 @@ fn key_holder_signs_only_what_they_have_a_copy_of() {
     create_delta(&cooperative);
     let file = fs::read(cooperative.get_path("delta.tar")).unwrap();
     cooperative.run_command("release create new --version 9.0.0 --next-keys keys --output full.tar");
+    fs::write(cooperative.get_path("arm"), [b"\x7fELF".as_slice(), &[0; 14], &[40, 0]].concat()).unwrap();
     for (arguments, expected_message) in [
+        ("create new --version 9.0.0 --target aarch64 --base arm --output arm.tar", "--base is built for target=arm"),
         ("sign delta.tar --executable old --base old --key key-2", "delta.tar does not yield old"),
         ("sign delta.tar --executable new --base new --key key-2", "the base has SHA-256"),
         ("sign delta.tar --executable new --key key-2", "give --base"),

@@ -142,7 +142,7 @@ pub struct Resources {
 
 impl Resources {
     /// Leaves a charger of the full region room for its next snapshot and for months of entries.
-    const LOW_DISK_MIB: u32 = 512;
+    pub const LOW_DISK_MIB: u32 = 512;
 
     pub fn is_disk_low(&self) -> bool {
         self.free_disk_mib.is_some_and(|free_mib| free_mib < Self::LOW_DISK_MIB)

@@ -62,8 +62,9 @@ pub fn read_frames(bytes: &[u8]) -> (Vec<&[u8]>, usize) {
 /// Returns the payload of the frame at `offset` and advances `offset` past it, or `None` if no valid frame is there.
 pub fn read_next_frame(disk: &dyn Disk, file: &str, offset: &mut u64) -> Result<Option<Vec<u8>>, StorageError> {
     let read_frame = disk.read_at(file, *offset, size_of::<u32>()).and_then(|prefix| {
-        let (length, _) = split_u32(&prefix).expect("read_at returns the whole prefix");
-        disk.read_at(file, *offset, FRAME_OVERHEAD + length as usize)
+        // Erased flash reads as a length that a 32-bit `usize` cannot hold.
+        let length = measure_frame(&prefix).filter(|&length| isize::try_from(length).is_ok());
+        disk.read_at(file, *offset, length.ok_or(io::ErrorKind::UnexpectedEof)?)
     });
     match read_frame {
         Ok(frame) if decode_frame(&frame).is_ok() => {

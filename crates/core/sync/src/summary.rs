@@ -58,7 +58,7 @@ impl Salt {
 
     /// Returns a pseudorandom index below `count`, or 0.
     pub fn select_index(&self, count: usize) -> usize {
-        (u128::from_le_bytes(self.0) >> 64) as usize % count.max(1)
+        ((u128::from_le_bytes(self.0) >> 64) as u64 % count.max(1) as u64) as usize
     }
 }
 

@@ -38,7 +38,7 @@ fn limit_needs(needs: Vec<Need>, window_bytes: usize) -> impl Iterator<Item = Ne
     let mut total_bytes = 0;
     needs.into_iter().take_while(move |need| {
         let fits = total_bytes < window_bytes;
-        total_bytes = total_bytes.saturating_add(128 + need.entry_count as usize * MIN_ENTRY_BYTES);
+        total_bytes = (need.entry_count as usize).saturating_mul(MIN_ENTRY_BYTES).saturating_add(total_bytes + 128);
         fits
     })
 }

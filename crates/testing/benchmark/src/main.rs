@@ -2,6 +2,7 @@
 //! `docs/charger-cost.md` has the method and the figures.
 
 mod app_fixture;
+mod clocks;
 mod contact;
 mod guests;
 mod origin;
@@ -84,6 +85,9 @@ struct Arguments {
     /// Measure nothing. Leave the charger, and a phone with a full relay cache, in this directory.
     #[arg(long, value_name = "DIR")]
     app_fixture: Option<PathBuf>,
+    /// Runs the contacts' charger in place of this program. `scripts/count-arm-instructions` passes an emulated build
+    #[arg(long, value_name = "PROGRAM")]
+    worker_program: Option<PathBuf>,
     /// Run as the measured charger, with this configuration.
     #[arg(long, hide = true)]
     worker: Option<PathBuf>,
@@ -130,7 +134,10 @@ fn main() -> Result<()> {
     }
     let mut benchmark = Benchmark { arguments, config_path, costs, world, phone_disks };
     benchmark.import_history()?;
-    let mut worker = benchmark.spawn_worker()?;
+    let mut worker = match &benchmark.arguments.worker_program {
+        Some(program) => Worker::spawn(program, &benchmark.config_path)?,
+        None => benchmark.spawn_worker()?,
+    };
     if let Some(directory) = &benchmark.arguments.app_fixture {
         return benchmark.write_app_fixture(&mut worker, &directory.join("phone"));
     }
@@ -250,7 +257,9 @@ impl Benchmark {
         }
         self.print_contacts("full upload", &uploads, &uploads);
         self.print_contacts("full download", &downloads, &downloads);
-        self.fill_journal(&mut worker)?;
+        if self.arguments.worker_program.is_none() {
+            self.fill_journal(&mut worker)?;
+        }
         println!("worker: peak_memory_mb={:.0}", worker.process.read_peak_memory_mb()?);
         Ok(())
     }

@@ -4,7 +4,7 @@
 use std::io::{BufReader, Read, Write};
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use cowbridge_charger::{Charger, Input, Output, Tuning};
@@ -13,10 +13,10 @@ use cowbridge_node::Node;
 use cowbridge_protocol::ChargerId;
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message};
-use cpu_time::ProcessTime;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::clocks::{read_cpu_time, read_wall_time};
 use crate::snapshots::{SnapshotSigner, measure_snapshots};
 
 /// As the TCP transport reads.
@@ -80,7 +80,7 @@ pub fn serve_requests(config_path: &Path) -> Result<()> {
     let (mut signer, mut peak_data_bytes) = (SnapshotSigner::default(), 0);
     loop {
         let (time, request): (i64, Request) = read_value(&mut std::io::stdin())?;
-        let (cpu_start, mut outputs, mut longest_step) = (ProcessTime::now(), Vec::new(), Duration::ZERO);
+        let (cpu_start, mut outputs, mut longest_step) = (read_cpu_time(), Vec::new(), Duration::ZERO);
         match request {
             Request::Import(messages) => {
                 peak_data_bytes = peak_data_bytes.max(import_messages(charger.get_node_mut(), messages, time)?);
@@ -104,17 +104,17 @@ pub fn serve_requests(config_path: &Path) -> Result<()> {
             Request::Inspect => outputs.push(encode(&inspect_node(charger.get_node(), peak_data_bytes)?)),
         }
         // The service writes each output to its socket as it is, so joining them is not the charger's work.
-        let cpu_time = cpu_start.elapsed();
+        let cpu_time = read_cpu_time() - cpu_start;
         write_value(&mut std::io::stdout(), &Response { output: outputs.concat(), cpu_time, longest_step })?;
     }
 }
 
 /// Returns the wall time of the longest step.
 fn run_until_idle(charger: &mut Charger, time: i64) -> Result<Duration> {
-    let (mut longest_step, mut start) = (Duration::ZERO, Instant::now());
+    let (mut longest_step, mut start) = (Duration::ZERO, read_wall_time());
     while charger.run_step(&|_| true, time)? {
-        longest_step = longest_step.max(start.elapsed());
-        start = Instant::now();
+        longest_step = longest_step.max(read_wall_time() - start);
+        start = read_wall_time();
     }
     Ok(longest_step)
 }

@@ -452,6 +452,16 @@ fn add_snapshot_vectors(vectors: &mut Vectors) {
     vectors.add_message("that piece", Message::SnapshotPiece(tree.list_pieces().nth(1).unwrap().into()));
 }
 
+/// `tests/boards` also runs this file with a 32-bit `usize`.
+#[test]
+fn results_do_not_depend_on_the_width_of_usize() {
+    let salt: Salt = codec::decode(&(0x1_0000_0005_u128 << 64).to_le_bytes()).unwrap();
+    assert_eq!(salt.select_index(1_000), 301);
+    let mut disk = cowbridge_storage::MemoryDisk::default();
+    cowbridge_storage::Disk::replace(&mut disk, "erased", &[0xff; 64]).unwrap();
+    assert_eq!(cowbridge_storage::frames::read_next_frame(&disk, "erased", &mut 0).unwrap(), None);
+}
+
 #[test]
 fn published_vectors_match_the_encodings() {
     let vectors = build_vectors();

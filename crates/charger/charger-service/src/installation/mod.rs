@@ -1,5 +1,6 @@
 //! The machine's side of an installation. Every step can be interrupted and repeated.
 
+mod board;
 mod file_system;
 mod site;
 mod system;
@@ -19,6 +20,7 @@ use cowbridge_runtime::{
 use cowbridge_storage::FileDisk;
 use serde::{Deserialize, Serialize};
 
+pub use self::board::{BoardCheck, check_board};
 use self::file_system::{FileSystems, UNFIT_FOR_SERVICE, UNFIT_FOR_TRIALS, check_file_system};
 pub use self::site::{Site, Station, StationNetwork};
 pub(crate) use self::system::is_service_config;

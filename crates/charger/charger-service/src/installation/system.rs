@@ -55,6 +55,10 @@ impl System {
         Ok(Self { root: path::absolute(root).map_err(RuntimeError::from_io(root))? })
     }
 
+    pub(super) fn get_root(&self) -> &Path {
+        &self.root
+    }
+
     pub fn create_installer(&self) -> Installer {
         let hardware_ids = HARDWARE_ID_FILES.iter().filter_map(|file| fs::read(self.root.join(file)).ok());
         Installer {

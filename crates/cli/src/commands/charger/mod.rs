@@ -1,5 +1,6 @@
 //! `cowbridge charger`.
 
+mod check_board;
 mod confirm_move;
 mod export;
 mod import;
@@ -27,6 +28,8 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Measure whether this machine is fast and large enough for a charger
+    CheckBoard(check_board::Arguments),
     /// Make this machine a charger. The first run writes a request for the office, and the second installs its answer
     Install(install::Arguments),
     #[command(flatten)]
@@ -56,6 +59,7 @@ enum ConfiguredCommand {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let command = match arguments.command {
+        Command::CheckBoard(arguments) => return check_board::run_command(arguments),
         Command::Install(arguments) => return install::run_command(arguments),
         Command::Configured(command) => command,
     };

@@ -77,14 +77,14 @@ impl LogOffer {
 
 /// Estimates how much `pieces` give the next charger per byte. Authorizations are left out of the cost, or the valleys that
 /// wait for votes would rank last.
-fn compute_worth(pieces: &[Piece], recent_counts: &[f32]) -> usize {
+fn compute_worth(pieces: &[Piece], recent_counts: &[f32]) -> u64 {
     let (mut entry_count, mut recent_count) = (0, 0.0);
     for piece in pieces {
         entry_count += piece.entries.len().min(MAX_RANKED_ENTRY_COUNT);
         recent_count += recent_counts.get(piece.log.to_index()).map_or(0.0, |count| count.min(MAX_RECENT_ENTRY_COUNT));
     }
     let byte_count = 1 + pieces.len() * SIZES.segment_header_bytes + entry_count * SIZES.operations_bytes;
-    (entry_count + RECENT_ENTRY_WEIGHT * entry_count.min(recent_count as usize)) * 65_536 / byte_count
+    (entry_count + RECENT_ENTRY_WEIGHT * entry_count.min(recent_count as usize)) as u64 * 65_536 / byte_count as u64
 }
 
 /// Groups the pieces of `plan_log`: the own log and those that expose a fork, and then the valleys by their rank. The
@@ -100,9 +100,9 @@ fn order_pieces(
     let plan_valley = |(index, valley): (usize, &ValleyOffer)| {
         let logs = valley.logs.iter().copied().filter(|&log| Some(log) != own_log && !is_forked(log));
         let pieces = Vec::from_iter(logs.flat_map(&plan_log).flatten());
-        let worth =
-            compute_worth(&pieces, inventory.recent_counts) * valley_count / (valley_count + PARTITION_BIAS * index);
-        (Reverse(worth * valley.weight), pieces)
+        let worth = compute_worth(&pieces, inventory.recent_counts) * valley_count as u64
+            / (valley_count + PARTITION_BIAS * index) as u64;
+        (Reverse(worth * valley.weight as u64), pieces)
     };
     let valleys = inventory.valleys.iter().cycle().skip(usize::from(partition) * valley_count / 256).take(valley_count);
     let mut groups = Vec::from_iter(valleys.enumerate().map(plan_valley));
