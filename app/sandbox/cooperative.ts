@@ -36,7 +36,7 @@ function formatStationConfig({ connectorCount, sampleIntervalS }: StationOptions
 listen = "${ANY_PORT}"
 sample_interval_s = ${sampleIntervalS}
 stop_latency_s = 0
-stations = [{ id = "station", password = "${randomBytes(9).toString("hex")}", connectors = [${connectors.join(", ")}] }]
+stations = [{ id = "station", password = "${randomBytes(9).toString("hex")}", signs_meter_values = true, connectors = [${connectors.join(", ")}] }]
 `;
 }
 

@@ -3,6 +3,7 @@ import { Download, Printer, ReceiptText } from "lucide-preact";
 import type { VNode } from "preact";
 import { useAction } from "../components/action";
 import { EmptyState, LinkRow, Notice, Screen } from "../components/layout";
+import { MeterValuesButton } from "../components/meter-values";
 import { OfficeContact } from "../components/notices";
 import { RecoveryHint } from "../components/recovery";
 import { RelayStatus } from "../components/relay";
@@ -198,6 +199,7 @@ export function ReceiptScreen(): VNode {
         fileName={`cowbridge-receipt-${id}`}
         listSections={() => [buildReceiptSection(receipt)]}
       />
+      <MeterValuesButton receipt={receipt} />
     </Screen>
   );
 }

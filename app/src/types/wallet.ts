@@ -130,7 +130,11 @@ reportTime: number | null,
 /**
  * Oldest first.
  */
-receipts: Array<Receipt>, unansweredPayments: Array<UnansweredPayment>, };
+receipts: Array<Receipt>,
+/**
+ * The charger and the sequence number of each payment with signed meter values.
+ */
+meteredPayments: Array<[ChargerId, number]>, unansweredPayments: Array<UnansweredPayment>, };
 
 export type Purchase = { amountWh: number, connector: number, };
 

@@ -116,6 +116,9 @@ const api = {
 
   createBackup: (): Promise<{ backup: Bytes; publicKey: string }> => runTransaction(createBackup),
 
+  exportMeterValues: (charger: number, sequence: number): Promise<string> =>
+    runTransaction((state) => state.getWallet().exportMeterValues(charger, sequence)),
+
   /** Counts a backup of `publicKey` as saved, unless that key has been replaced. */
   confirmBackup: (publicKey: string): Promise<void> =>
     changeAccount(({ wallet }) => (wallet?.getPublicKey() === publicKey ? { backupTime: getTime() } : {})),

@@ -7,12 +7,12 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use cowbridge_charger::Charger;
+use cowbridge_charger::{Charger, MeterValueStore};
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::Founders;
 use cowbridge_node::{
     DEFAULT_DISK_BUDGET_BYTES, DEFAULT_MAX_APPLIED_LOG_COUNT, DEFAULT_MIN_FOLLOWED_LOG_COUNT, Disks, Network,
-    SNAPSHOT_FILE, ValleyState, load_identity,
+    NodeError, SNAPSHOT_FILE, ValleyState, load_identity,
 };
 use cowbridge_protocol::Release;
 use cowbridge_runtime::{
@@ -22,6 +22,7 @@ use cowbridge_runtime::{
 use cowbridge_slices::NamedQuorumSet;
 use cowbridge_storage::{Disk, FileDisk, MemoryDisk};
 use cowbridge_sync::DEFAULT_WINDOW_BYTES;
+use cowbridge_sync::MeterValue;
 use serde::Deserialize;
 
 use crate::binding::{Stage, start_counter_file};
@@ -31,6 +32,7 @@ use crate::updater::{StoreDirectory, TrialLink, get_own_release};
 pub const DEFAULT_LISTEN_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7420));
 /// The lower bound leaves room for a sale and two summaries of a full roster.
 const WINDOW_BYTES_RANGE: RangeInclusive<u32> = 50_000..=16_000_000;
+const METER_VALUE_DIRECTORY: &str = "meter-values";
 const DEFAULT_SESSION_DURATION_S: u32 = 60;
 const MIN_DISK_BUDGET_BYTES: u64 = 10_000;
 const DEFAULT_TRIAL_DURATION_S: u32 = 3_600;
@@ -209,6 +211,20 @@ impl ChargerConfig {
             StoreDirectory::Stations => self.data_directory.join("stations"),
         })?;
         Ok(self.wrap_disk(directory, disk))
+    }
+
+    /// No earlier release reads these files, so a trial need not cover them.
+    pub(crate) fn open_meter_values(&self) -> Result<MeterValueStore, RuntimeError> {
+        Ok(MeterValueStore::open(Box::new(FileDisk::open(&self.data_directory.join(METER_VALUE_DIRECTORY))?))
+            .map_err(NodeError::from)?)
+    }
+
+    /// Returns the signed meter values that the charger keeps, oldest first. The charger may be running.
+    pub fn read_meter_values(&self) -> Result<Vec<MeterValue>, RuntimeError> {
+        match FileDisk::open_read_only(&self.data_directory.join(METER_VALUE_DIRECTORY)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            disk => Ok(MeterValueStore::open(Box::new(disk?)).map_err(NodeError::from)?.list_values().collect()),
+        }
     }
 
     fn wrap_disk(&self, directory: StoreDirectory, disk: FileDisk) -> Box<dyn Disk> {

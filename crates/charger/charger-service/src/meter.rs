@@ -7,8 +7,8 @@ use std::time::Duration;
 use cowbridge_charger::{Charger, Session};
 use cowbridge_node::NodeError;
 use cowbridge_runtime::get_unix_time;
-use cowbridge_stations::{self as stations, Checkpoint, OpenSession, SessionLedger};
-use cowbridge_sync::{SessionPhase, SessionProgress};
+use cowbridge_stations::{self as stations, Checkpoint, OpenSession, SessionLedger, SignedValue};
+use cowbridge_sync::{MeterValue, SessionPhase, SessionProgress};
 
 use crate::shared::SharedCharger;
 
@@ -50,6 +50,15 @@ impl SessionLedger for SharedCharger {
 
     fn save_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), NodeError> {
         self.lock().get_node_mut().save_meter_checkpoint(checkpoint)
+    }
+
+    fn store_signed_value(&self, sequence: u32, value: SignedValue) -> Result<(), NodeError> {
+        let SignedValue { has_end_reading, ocmf, public_key } = value;
+        let create_value = |payment| MeterValue { payment, has_end_reading, ocmf, public_key };
+        if !self.lock().store_meter_value(sequence, create_value)? {
+            tracing::warn!(sequence, "dropped a signed meter value that is malformed, or whose payer is unknown");
+        }
+        Ok(())
     }
 
     fn close_session(&self, sequence: u32, delivered_wh: u32, time: i64) -> Result<(), NodeError> {

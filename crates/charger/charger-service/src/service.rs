@@ -236,6 +236,8 @@ fn start_meter(
             Ok(None)
         }
         Meter::Ocpp(ocpp) => {
+            let meter_values = config.open_meter_values()?;
+            charger.lock().set_meter_value_store(meter_values);
             let disk = config.open_disk(StoreDirectory::Stations)?;
             let server = Server::bind(ocpp, disk).map_err(|error| RuntimeError::Server(error.into()))?;
             let handles = (server.get_status_handle(), server.get_maintenance_handle());

@@ -81,6 +81,8 @@ pub struct Charger {
     pub(crate) void_requests: VoidRequests,
     /// Least recently used first.
     pub(crate) receipt_scans: Vec<ReceiptScan>,
+    /// `None` at a site without stations.
+    pub(crate) meter_values: Option<crate::MeterValueStore>,
 }
 
 impl Charger {
@@ -100,6 +102,7 @@ impl Charger {
         Ok(Self {
             void_requests: node.load_void_requests()?,
             receipt_scans: Vec::new(),
+            meter_values: None,
             node,
             id,
             sessions,

@@ -25,6 +25,7 @@ enum Step {
     Payment,
     Orders,
     Stops,
+    MeterValues,
     Query,
     Done,
 }
@@ -159,11 +160,20 @@ impl SaleExchange {
                 Message::OrderResults(results.collect())
             }
             (Message::Stops(sequences), Some((driver, _))) if sequences.len() <= MAX_QUERIED_ENTRY_COUNT => {
-                self.advance_step(Step::Stops, Step::Query)?;
+                self.advance_step(Step::Stops, Step::MeterValues)?;
                 for sequence in sequences {
                     charger.control_sessions(driver, Some(StopRequest::Session { sequence }));
                 }
                 return Ok(());
+            }
+            (Message::MeterValueQuery(last_id), Some((driver, _))) => {
+                self.advance_step(Step::MeterValues, Step::Query)?;
+                // A quarter of the window leaves room for the report and the gossip.
+                let values = charger.list_meter_values(driver, last_id, link.count_remaining_bytes() / 4);
+                if values.is_empty() {
+                    return Ok(());
+                }
+                Message::MeterValues(values)
             }
             (Message::AccountQuery(query), Some((driver, _)))
                 if query.transfers.len().max(query.payments.len()) <= MAX_QUERIED_ENTRY_COUNT =>

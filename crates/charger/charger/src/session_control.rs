@@ -9,6 +9,7 @@ use crate::{Charger, Session};
 impl Charger {
     /// Sets what the payer of the session at `sequence` sees.
     pub fn set_progress(&mut self, sequence: u32, progress: SessionProgress) {
+        self.remember_payer(sequence);
         if let Some(session) = self.sessions.iter_mut().find(|session| session.sequence == sequence) {
             session.progress = progress;
         }

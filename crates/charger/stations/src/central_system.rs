@@ -16,6 +16,7 @@ use crate::maintenance::{Maintenance, MaintenanceError, MaintenanceRequest, Main
 use crate::message::{Message, Report, parse_time};
 use crate::report_timer::ReportTimer;
 use crate::reports::{Context, Outcome};
+use crate::signed_values::{SignedValue, SignedValueQueue};
 use crate::state::{Flag, Session, State};
 use crate::status::{SessionProgress, Status};
 use crate::suspensions::Suspensions;
@@ -40,6 +41,8 @@ pub struct Output {
     pub state: Option<State>,
     /// `None` if the checkpoint is unchanged.
     pub checkpoint: Option<Checkpoint>,
+    /// With the sequence number of their session. The caller stores them before it applies `closes` or sends `frames`.
+    pub signed_values: Vec<(u32, SignedValue)>,
     /// Each close is repeated until its session is no longer listed as open.
     pub closes: Vec<Close>,
     /// Station ID and text frame, in sending order.
@@ -56,6 +59,7 @@ pub struct CentralSystem {
     suspensions: Suspensions,
     faults: FaultTracker,
     maintenance: Option<Maintenance>,
+    signed_values: SignedValueQueue,
     links: BTreeMap<String, Link>,
     frames: Vec<(String, String)>,
     call_count: u64,
@@ -95,6 +99,7 @@ impl CentralSystem {
             suspensions: Suspensions::default(),
             faults: FaultTracker::default(),
             maintenance: None,
+            signed_values: SignedValueQueue::default(),
             links: BTreeMap::new(),
             frames: Vec::new(),
             call_count: 0,
@@ -191,6 +196,7 @@ impl CentralSystem {
         Output {
             state: is_changed.then(|| self.saved_state.insert(self.state.clone()).clone()),
             checkpoint: self.checkpoint.update_from(&self.state).then(|| self.checkpoint.clone()),
+            signed_values: self.signed_values.take_bound_values(),
             closes: open_sequences.iter().filter_map(|sequence| self.state.sessions[sequence].close).collect(),
             frames: std::mem::take(&mut self.frames),
             maintenance_result,
@@ -287,7 +293,12 @@ impl CentralSystem {
             available_time,
             now,
         };
-        let mut record_outcome = |outcome: Outcome| {
+        let mut record_outcome = |outcome: Outcome, report: &Report| {
+            self.signed_values.add_values(
+                (station_id, &outcome.transaction_id),
+                outcome.sequence,
+                &report.signed_values,
+            );
             if outcome.has_reading {
                 link.record_reading(&outcome.transaction_id);
             }
@@ -297,7 +308,7 @@ impl CentralSystem {
             if outcome.is_alive {
                 self.transaction_timers.remove(&(station.id.clone(), outcome.transaction_id));
             }
-            encode_authorization(version, outcome.is_authorized)
+            encode_authorization(version, outcome.sequence.is_some())
         };
         match message {
             Message::Boot => {
@@ -340,20 +351,21 @@ impl CentralSystem {
             Message::Start(report) => {
                 let outcome = self.state.apply_start(context, &report);
                 let transaction_id: u32 = outcome.transaction_id.parse().expect("the counter issued the ID");
-                let mut payload = record_outcome(outcome);
+                let mut payload = record_outcome(outcome, &report);
                 payload["transactionId"] = json!(transaction_id);
                 payload
             }
             Message::Sample(report) => {
-                self.state.apply_sample(context, &report).map(record_outcome);
+                self.state.apply_sample(context, &report).map(|outcome| record_outcome(outcome, &report));
                 json!({})
             }
             Message::Stop(report) => {
-                self.state.apply_stop(context, &report);
+                let Outcome { transaction_id, sequence, .. } = self.state.apply_stop(context, &report);
+                self.signed_values.add_values((station_id, &transaction_id), sequence, &report.signed_values);
                 json!({})
             }
             Message::Event(report) => {
-                let authorization = record_outcome(self.state.apply_event(context, &report));
+                let authorization = record_outcome(self.state.apply_event(context, &report), &report);
                 if report.tag.is_some() { authorization } else { json!({}) }
             }
             Message::DataTransfer => json!({"status": "UnknownVendorId"}),

@@ -79,7 +79,12 @@ pub(crate) fn list_setup_commands(
     // The station abandons a remote start before the session's timeout returns the payment.
     let plug_timeout = config.get_plug_timeout_s().to_string();
     let heartbeat_interval = HEARTBEAT_INTERVAL_S.to_string();
-    let no_history = if version == Version::V16 { "" } else { "0" };
+    let no_history = match version {
+        // The signed readings of OCPP 1.6 are among the samples of the stop.
+        Version::V16 if station.signs_meter_values => REGISTER,
+        Version::V16 => "",
+        Version::V201 => "0",
+    };
     // OCPP 1.6 key, OCPP 2.0.1 component, OCPP 2.0.1 variable, value.
     let settings = [
         (Some("MeterValueSampleInterval"), "SampledDataCtrlr", "TxUpdatedInterval", sample_interval.as_str()),
@@ -98,7 +103,12 @@ pub(crate) fn list_setup_commands(
         // A stop need not repeat the samples of its transaction.
         (Some("StopTxnSampledData"), "SampledDataCtrlr", "TxEndedInterval", no_history),
     ];
-    let configure = settings.into_iter().filter_map(|(key, component, variable, value)| {
+    let signing_settings = [
+        (Some("SampledDataSignReadings"), "SampledDataCtrlr", "SignReadings", "true"),
+        (Some("PublicKeyWithSignedMeterValue"), "OCPPCommCtrlr", "PublicKeyWithSignedMeterValue", "EveryMeterValue"),
+    ];
+    let settings = settings.into_iter().chain(signing_settings.into_iter().filter(|_| station.signs_meter_values));
+    let configure = settings.filter_map(|(key, component, variable, value)| {
         let (component, name) = if version == Version::V16 { ("", key?) } else { (component, variable) };
         Some(Command::Configure { component, name, value: value.to_owned() })
     });

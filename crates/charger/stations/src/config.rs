@@ -46,6 +46,9 @@ pub struct StationConfig {
     pub id: String,
     pub password: Password,
     pub connectors: Vec<ConnectorConfig>,
+    /// Asks the station for signed readings. Those that it sends by itself are kept in any case.
+    #[serde(default)]
+    pub signs_meter_values: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Checkpoint;
+use crate::signed_values::SignedValue;
 use crate::status::SessionProgress;
 
 /// The charger's paid sessions. The server calls these methods from one thread and holds no lock meanwhile.
@@ -23,6 +24,11 @@ pub trait SessionLedger {
     /// Stores `checkpoint` durably, apart from the server's disk. Without it, the loss of that disk leaves running sessions
     /// unbilled.
     fn save_checkpoint(&self, _checkpoint: &Checkpoint) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
+    /// Durably stores a reading that the meter has signed, also for a session that has closed. It must be idempotent.
+    fn store_signed_value(&self, _sequence: u32, _value: SignedValue) -> Result<(), Self::Error> {
         Ok(())
     }
 

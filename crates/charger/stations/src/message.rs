@@ -9,6 +9,7 @@ use crate::connectors::ConnectorState;
 use crate::faults::ErrorReport;
 use crate::frame::{FrameError, Version};
 use crate::readings::{Location, Readings, RegisterStreams, parse_register_wh};
+use crate::signed_values::{SignedValue, parse_signed_values};
 
 /// Longer than every identifier that the schemas allow. It bounds the persisted state.
 const MAXIMUM_TEXT_LENGTH: usize = 40;
@@ -74,6 +75,7 @@ pub(crate) struct Report {
     /// Compared to detect duplicates. It also shows time that the charger's own clock has missed.
     pub timestamp: String,
     pub readings: Readings,
+    pub signed_values: Vec<SignedValue>,
     pub activity: Option<Activity>,
     /// True for an OCPP 2.0.1 `Started` event.
     pub is_first: bool,
@@ -170,6 +172,10 @@ fn parse_report(payload: &Value, readings: Readings) -> Report {
             .or_else(|| parse_text(&last_sample?["timestamp"]))
             .unwrap_or_default(),
         readings,
+        signed_values: ["meterValue", "transactionData"]
+            .iter()
+            .flat_map(|key| parse_signed_values(&payload[key]))
+            .collect(),
         ..Report::default()
     }
 }

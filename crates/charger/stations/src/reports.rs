@@ -33,8 +33,8 @@ pub(crate) struct Context<'a> {
 /// The effect of one message on a transaction.
 pub(crate) struct Outcome {
     pub transaction_id: String,
-    /// True if the transaction is bound to a session.
-    pub is_authorized: bool,
+    /// The session that the transaction is bound to.
+    pub sequence: Option<u32>,
     pub has_reading: bool,
     /// True if a sample was discarded only because the station may still be sending its queue.
     pub is_sample_discarded: bool,
@@ -375,7 +375,7 @@ impl State {
         let transaction = &self.transactions[index];
         Outcome {
             transaction_id: transaction.id.clone(),
-            is_authorized: transaction.sequence.is_some(),
+            sequence: transaction.sequence,
             has_reading: false,
             is_sample_discarded: false,
             is_alive: false,

@@ -162,6 +162,12 @@ impl Server {
     fn apply_output(&mut self, ledger: &impl SessionLedger, now: Time) -> Result<(), StorageError> {
         let open_sessions = ledger.list_open_sessions();
         let output = self.central_system.poll(&open_sessions, now);
+        // They go first: after a crash, the station repeats its message, but the saved state would close the session.
+        for (sequence, value) in output.signed_values {
+            if let Err(error) = ledger.store_signed_value(sequence, value) {
+                tracing::warn!(sequence, %error, "cannot store a signed meter value");
+            }
+        }
         if let Some(state) = &output.state {
             state.save(&mut *self.disk)?;
         }

@@ -13,6 +13,7 @@ use tungstenite::{ClientRequestBuilder, Message, WebSocket};
 
 use crate::config::StationConfig;
 use crate::frame::{Frame, Version, encode_call, encode_result};
+use crate::simulated_meter::SimulatedMeter;
 
 /// The read timeout, which bounds how late a sample is.
 const READ_INTERVAL: Duration = Duration::from_millis(50);
@@ -45,6 +46,8 @@ pub enum SimulationError {
 struct Firmware {
     power_w: u32,
     sample_interval: Duration,
+    /// `None` until the central system asks for signed readings.
+    meter: Option<SimulatedMeter>,
     connectors: Vec<Connector>,
     /// The first call has been sent if `is_call_pending`.
     calls: VecDeque<Call>,
@@ -128,6 +131,7 @@ impl Firmware {
         let mut firmware = Self {
             power_w,
             sample_interval: Duration::from_secs(10),
+            meter: None,
             connectors: vec![Connector { register_wh: INITIAL_REGISTER_WH, transaction: None }; connector_count],
             calls: [Call { action: "BootNotification", payload }].into(),
             is_call_pending: false,
@@ -170,6 +174,9 @@ impl Firmware {
             "ChangeConfiguration" if payload["key"] == "MeterValueSampleInterval" => {
                 self.sample_interval = Duration::from_secs(payload["value"].as_str()?.parse().ok()?);
             }
+            "ChangeConfiguration" if payload["key"] == "SampledDataSignReadings" => {
+                self.meter = (payload["value"] == "true").then(SimulatedMeter::new);
+            }
             "ChangeConfiguration" | "SetChargingProfile" => {}
             "TriggerMessage" => self.queue_status(self.find_connector(payload)?),
             "RemoteStartTransaction" => {
@@ -199,8 +206,16 @@ impl Firmware {
         let (index, transaction) = self.connectors.iter_mut().enumerate().find_map(|(index, connector)| {
             Some((index, connector.transaction.take_if(|transaction| transaction.id == *id)?))
         })?;
-        self.connectors[index].register_wh += transaction.compute_energy_wh(self.power_w, now);
-        let payload = json!({"transactionId": id, "meterStop": self.connectors[index].register_wh, "reason": reason});
+        let start_wh = self.connectors[index].register_wh;
+        let stop_wh = start_wh + transaction.compute_energy_wh(self.power_w, now);
+        self.connectors[index].register_wh = stop_wh;
+        let mut payload = json!({"transactionId": id, "meterStop": stop_wh, "reason": reason});
+        if let Some(meter) = &mut self.meter {
+            let stop_time = jiff::Timestamp::now();
+            let sample =
+                meter.sign_transaction([(stop_time - (now - transaction.started_at), start_wh), (stop_time, stop_wh)]);
+            payload["transactionData"] = json!([add_timestamp(json!({"sampledValue": [sample]}))]);
+        }
         self.calls.push_back(Call { action: "StopTransaction", payload: add_timestamp(payload) });
         self.queue_status(index);
         Some(())

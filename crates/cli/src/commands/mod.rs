@@ -9,6 +9,7 @@ mod cluster;
 mod demo;
 #[cfg(feature = "testbed")]
 mod limit;
+mod meter_values;
 mod office;
 #[cfg(feature = "testbed")]
 mod office_events;

@@ -24,6 +24,7 @@ mod key_pages;
 mod link;
 mod log_set;
 mod message;
+mod meter_values;
 mod piece;
 pub mod policy;
 mod positions;
@@ -64,6 +65,7 @@ pub use key_pages::{
 pub use link::{ContactError, DEFAULT_WINDOW_BYTES, Link};
 pub use log_set::LogSet;
 pub use message::{Hello, LinkBinding, MAX_RECEIPT_QUERY_COUNT, Message, Peer, ReceiptStatus};
+pub use meter_values::{MAX_METER_VALUE_BATCH_BYTES, METER_VALUE_WIRE_VERSION, MeterValue, MeterValueId};
 pub use piece::{NO_AUTHORIZATIONS, Piece};
 pub use positions::LogPosition;
 pub use quote::{MAX_TARIFF_RECORD_COUNT, Quote};

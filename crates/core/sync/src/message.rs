@@ -127,6 +127,10 @@ pub enum Message {
     Vouchers(Vec<crate::VoucherRequest>),
     /// One for each request.
     VoucherResults(Vec<crate::VoucherResult>),
+    /// Asks for the driver's signed meter values after this one, or for all. It precedes the `AccountQuery`.
+    MeterValueQuery(Option<crate::MeterValueId>),
+    /// Its answer, unless that would be empty.
+    MeterValues(Vec<crate::MeterValue>),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -152,6 +156,7 @@ impl Message {
                 | Self::Stops(_)
                 | Self::Vouchers(_)
                 | Self::KnownTariffs(_)
+                | Self::MeterValueQuery(_)
                 | Self::AccountQuery(_)
         )
     }
@@ -173,6 +178,8 @@ impl Message {
             | Self::Quote(_)
             | Self::Vouchers(_)
             | Self::VoucherResults(_)
+            | Self::MeterValueQuery(_)
+            | Self::MeterValues(_)
             | Self::OrderResults(_) => Item::Sale,
             Self::Receipts(_) | Self::Evidence(..) | Self::Branches(_) => Item::Evidence,
             Self::Begin { .. }

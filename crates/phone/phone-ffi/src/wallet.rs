@@ -231,6 +231,12 @@ impl Wallet {
         Ok(phone.list_receipts()?.into_iter().map(convert_receipt).collect())
     }
 
+    /// Returns the readings that meters have signed, as XML for transparency software, or nothing if the wallet has none.
+    pub fn export_meter_values(&self) -> Result<Option<String>, WalletError> {
+        let values = self.phone.lock().list_meter_values()?;
+        Ok((!values.is_empty()).then(|| cowbridge_phone::format_transparency_xml(values)))
+    }
+
     /// Checks the charger's signature on any driver's `Receipt.encoded`, offline, and returns what it says.
     pub fn verify_receipt(&self, encoded: Vec<u8>) -> Result<Receipt, WalletError> {
         let (phone, receipt) = (self.phone.lock(), decode::<cowbridge_protocol::Receipt>(&encoded)?);

@@ -297,6 +297,8 @@ pub(crate) struct WalletSummary {
     report_time: Option<i64>,
     /// Oldest first.
     receipts: Vec<Receipt>,
+    /// The charger and the sequence number of each payment with signed meter values.
+    metered_payments: Vec<(ChargerId, u32)>,
     unanswered_payments: Vec<UnansweredPayment>,
 }
 
@@ -324,6 +326,7 @@ pub(crate) fn describe_wallet(phone: &Phone, time: i64) -> Result<WalletSummary,
         sessions: phone.list_sessions().iter().map(describe_session).collect(),
         report_time: phone.get_report_time(),
         receipts: phone.list_receipts()?.iter().map(describe_receipt).collect(),
+        metered_payments: phone.list_meter_values()?.iter().map(|it| (it.payment.log, it.payment.sequence)).collect(),
         unanswered_payments: phone.list_unanswered_payments().iter().map(describe_payment).collect(),
     })
 }

@@ -100,6 +100,14 @@ impl Wallet {
         convert_value(&describe_wallet(&self.phone, time as i64).with_code(WalletDamaged)?)
     }
 
+    /// Returns the XML file with the signed meter values of one payment.
+    #[wasm_bindgen(js_name = exportMeterValues)]
+    pub fn export_meter_values(&self, charger: u32, sequence: u32) -> Result<String, JsValue> {
+        let payment = cowbridge_protocol::EntryId { log: ChargerId(charger), sequence };
+        let values = self.phone.list_meter_values().with_code(WalletDamaged)?;
+        Ok(cowbridge_phone::format_transparency_xml(values.into_iter().filter(|value| value.payment == payment)))
+    }
+
     #[wasm_bindgen(js_name = listChargers)]
     pub fn list_chargers(&self) -> Result<JsValue, JsValue> {
         convert_value(&describe_chargers(&self.phone))

@@ -50,6 +50,7 @@ pub(crate) struct PhoneSale {
     /// Those that await their results.
     orders: Vec<Signed<TransferOrder>>,
     vouchers: VoucherExchange,
+    has_meter_values: bool,
 }
 
 impl PlugIn {
@@ -146,6 +147,7 @@ impl PhoneSale {
             payment_end: None,
             orders: Vec::new(),
             vouchers,
+            has_meter_values: false,
         }))
     }
 
@@ -176,7 +178,7 @@ impl PhoneSale {
     /// Returns whether `message` belongs to the sale. A charger omits a report that does not fit into the window.
     pub fn expects_message(&self, message: &Message) -> bool {
         match self.phase {
-            Phase::Report => matches!(message, Message::Quote(_) | Message::AccountReport(_)),
+            Phase::Report => matches!(message, Message::Quote(_) | Message::MeterValues(_) | Message::AccountReport(_)),
             phase => phase != Phase::Done,
         }
     }
@@ -242,6 +244,10 @@ impl PhoneSale {
                     phone.apply_order_results(std::mem::take(&mut self.orders).into_iter().zip(results), self.stop);
                 // Without the report, a reopened wallet would order the same credit again.
                 phone.save_wallet()?;
+            }
+            (Phase::Report, Message::MeterValues(values)) if !self.has_meter_values => {
+                self.has_meter_values = true;
+                phone.store_meter_values(self.get_parties(), values)?;
             }
             (Phase::Report, Message::AccountReport(mut report)) => {
                 self.phase = Phase::Done;
@@ -425,6 +431,9 @@ impl PhoneSale {
         let other_stops = phone.wallet.sessions.list_other_stops(self.stop.charger, stop_request);
         if !other_stops.is_empty() {
             link.send(&Message::Stops(other_stops))?;
+        }
+        if link.get_wire_version() >= Some(cowbridge_sync::METER_VALUE_WIRE_VERSION) {
+            link.send(&Message::MeterValueQuery(phone.find_last_meter_value(self.stop.charger)))?;
         }
         link.send(&Message::AccountQuery(phone.build_query(self.stop.charger, stop_request, self.stop.time).into()))
     }

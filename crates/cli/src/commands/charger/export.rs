@@ -14,6 +14,8 @@ use indicatif::ProgressBar;
 use jiff::Timestamp;
 use serde_json::json;
 
+use crate::commands::meter_values::export_meter_values;
+
 const COLUMNS: [&str; 8] =
     ["charger_id", "sequence", "entry_hash", "operation", "driver_id", "debit_wh", "amount_wh", "time"];
 
@@ -30,12 +32,18 @@ pub struct Arguments {
     /// Write the encrypted history for `charger import` at another charger
     #[arg(long, value_name = "FILE", group = "output")]
     bundle: Option<PathBuf>,
+    /// Write the readings that the stations' meters have signed, as XML for transparency software
+    #[arg(long, value_name = "FILE", group = "output")]
+    meter_values: Option<PathBuf>,
     /// Print the summary as JSON
     #[arg(long)]
     json: bool,
 }
 
 pub fn run_command(config: &ChargerConfig, arguments: Arguments) -> anyhow::Result<ExitCode> {
+    if let Some(path) = &arguments.meter_values {
+        return export_meter_values(config.read_meter_values()?, path, arguments.json).map(|()| ExitCode::SUCCESS);
+    }
     let charger = config.inspect_charger()?;
     let (node, status) = (charger.get_node(), charger.get_node().get_status());
     let omitted_valleys = node.list_omitted_valleys().join(", ");

@@ -1,5 +1,6 @@
 //! `cowbridge phone receipts`.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use cowbridge_phone::{Delivery, Phone, StoredReceipt};
@@ -8,10 +9,14 @@ use cowbridge_sync::ReceiptStatus;
 use serde_json::{Value, json};
 
 use super::directory::PhoneDirectory;
+use crate::commands::meter_values::export_meter_values;
 use crate::units::{format_kwh, format_time};
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// Write the readings that meters have signed, as XML for transparency software, instead of listing the receipts
+    #[arg(long, value_name = "FILE")]
+    meter_values: Option<PathBuf>,
     /// Print the receipts as JSON
     #[arg(long)]
     json: bool,
@@ -19,6 +24,9 @@ pub struct Arguments {
 
 pub fn run_command(directory: &PhoneDirectory, arguments: Arguments) -> anyhow::Result<ExitCode> {
     let phone = directory.inspect_phone()?;
+    if let Some(path) = &arguments.meter_values {
+        return export_meter_values(phone.list_meter_values()?, path, arguments.json).map(|()| ExitCode::SUCCESS);
+    }
     let receipts = phone.list_receipts()?;
     if arguments.json {
         let describe_stored = |stored: &StoredReceipt| {

@@ -41,6 +41,7 @@ mod limits;
 mod liveness;
 mod losing_branch;
 mod membership;
+mod meter_values;
 mod misled_wallets;
 mod missing_citations;
 mod mixed_closure;
