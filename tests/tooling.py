@@ -16,6 +16,12 @@ def build_executable(*cargo_options: str) -> str:
     return next(str(path) for line in output.splitlines() if (path := json.loads(line).get("executable")))
 
 
+def find_cowbridge() -> str:
+    """Returns the executable that the environment variable COWBRIDGE names, or else builds one."""
+    path = os.environ.get("COWBRIDGE")
+    return str(Path(path).resolve()) if path else build_executable("-p", "cowbridge")
+
+
 def report_missing_tool(requirement: str) -> NoReturn:
     """Skips the test, or fails it if the environment variable CI is set."""
     reason = f"needs {requirement}; .ci/run has the installation commands"

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
-from tooling import build_executable, report_missing_tool
+from tooling import find_cowbridge, report_missing_tool
 
 TEST_DIRECTORY = Path(__file__).parent
 JNA_JAR = Path(os.environ.get("JNA_JAR", "/usr/share/java/jna.jar"))
@@ -40,7 +40,7 @@ class Cooperative:
 
 @pytest.fixture(scope="session")
 def executable() -> str:
-    return build_executable("-p", "cowbridge")
+    return find_cowbridge()
 
 
 @pytest.fixture(scope="session")

@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from tooling import build_executable, report_missing_tool
+from tooling import find_cowbridge, report_missing_tool
 
 DIRECTORY = Path(__file__).parent
 APP_DIRECTORY = DIRECTORY.parents[1] / "app/dist"
@@ -37,7 +37,7 @@ def environment() -> dict[str, str]:
         report_missing_tool("faketime, ip, openssl, strace and unshare on PATH")
     if subprocess.run([*ISOLATION_COMMAND, "true"], check=False).returncode:
         report_missing_tool("permission to create namespaces")
-    return {**os.environ, "COWBRIDGE": build_executable("-p", "cowbridge"), "COWBRIDGE_APP": str(APP_DIRECTORY)}
+    return {**os.environ, "COWBRIDGE": find_cowbridge(), "COWBRIDGE_APP": str(APP_DIRECTORY)}
 
 
 def is_available(requirement: str) -> bool:

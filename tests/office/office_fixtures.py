@@ -6,12 +6,12 @@ from pathlib import Path
 import pytest
 from cooperative import Cooperative
 from playwright.sync_api import Browser, Page, sync_playwright
-from tooling import build_executable, report_missing_tool
+from tooling import find_cowbridge, report_missing_tool
 
 
 @pytest.fixture(scope="session")
 def cowbridge_executable() -> str:
-    return build_executable("-p", "cowbridge")
+    return find_cowbridge()
 
 
 @pytest.fixture
