@@ -60,7 +60,8 @@ def send_signed_value(station, transaction, is_end, register_wh, signed):
         payload = {"transactionId": transaction.id, "meterStop": register_wh, "transactionData": meter_values}
         station.send_call("StopTransaction", payload | {"timestamp": station.get_timestamp()})
     else:
-        station.send_call("MeterValues", {"connectorId": 1, "transactionId": transaction.id, "meterValue": meter_values})
+        payload = {"connectorId": 1, "transactionId": transaction.id, "meterValue": meter_values}
+        station.send_call("MeterValues", payload)
 
 
 @pytest.mark.parametrize("version", ["1.6", "2.0.1"])
