@@ -141,7 +141,15 @@ impl Scenario {
 
     /// Returns the chargers that are neither tampered with nor destroyed, in roster order.
     pub fn list_surviving_honest_chargers(&self) -> Vec<ChargerId> {
-        self.list_chargers().filter(|&index| !self.is_tampered(index) && !self.is_destroyed(index)).collect()
+        let is_faulty = self.mark_chargers(|kind| kind.is_tampering() || *kind == FaultKind::Destroy);
+        self.list_chargers().filter(|&charger| !is_faulty[charger]).collect()
+    }
+
+    /// Returns, by charger, whether it has a fault of a selected kind. `is_selected` must select no fault of a driver.
+    pub fn mark_chargers(&self, is_selected: fn(&FaultKind) -> bool) -> Vec<bool> {
+        let mut is_marked = vec![false; self.chargers.len()];
+        self.faults.iter().filter(|fault| is_selected(&fault.kind)).for_each(|it| is_marked[it.target as usize] = true);
+        is_marked
     }
 
     /// Returns the indexes into `contacts` of the finality sample, ascending: every k-th of the n contacts that

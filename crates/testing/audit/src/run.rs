@@ -59,9 +59,7 @@ impl<'a> Run<'a> {
             last_sale_time: scenario.get_last_sale_time(),
             visit_times: vec![Vec::new(); charger_count],
             drain_midpoint_time: scenario.get_drain_midpoint_time(),
-            is_tampered: ChargerId::range(0..charger_count as u32)
-                .map(|charger| scenario.is_tampered(charger))
-                .collect(),
+            is_tampered: scenario.mark_chargers(FaultKind::is_tampering),
             is_survivor: ChargerId::range(0..charger_count as u32)
                 .map(|charger| survivors.binary_search(&charger).is_ok())
                 .collect(),

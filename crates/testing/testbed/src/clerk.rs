@@ -20,6 +20,7 @@ use cowbridge_scenario::{FaultKind, Scenario};
 use cowbridge_storage::MemoryDisk;
 
 use crate::allowance::list_past_sessions;
+use crate::backups::Backups;
 use crate::observer::read_ledger;
 use crate::successor_logs::{book_ended_logs, read_abandoned_logs};
 use crate::treasurer::Treasurer;
@@ -39,6 +40,7 @@ pub struct OfficeClerk {
     last_sale_time: i64,
     /// Whether the scenario restores the office.
     has_restore: bool,
+    pub(crate) backups: Backups,
     pub(crate) past_traffic: Traffic,
     pub(crate) have_caps_changed: bool,
     /// See [`ReceiptWait::cut_off_time`].
@@ -108,6 +110,7 @@ impl OfficeClerk {
             )?,
             last_sale_time: scenario.get_last_sale_time(),
             has_restore: scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::RestoreOffice { .. })),
+            backups: Backups::new(scenario),
             past_traffic: Traffic::new(list_past_sessions(scenario)),
             have_caps_changed: false,
             cut_off_times: BTreeMap::new(),
@@ -220,6 +223,9 @@ impl OfficeClerk {
         if !is_held {
             self.treasurer.run_due_commands(&mut self.office, time)?;
         }
+        if !is_held && time <= self.last_sale_time {
+            self.backups.run_due_backup(&mut self.office, time)?;
+        }
         list_duties(is_held).try_for_each(|duty| self.run_duty(duty.kind, time).context(duty.name))
     }
 
@@ -261,6 +267,7 @@ impl OfficeClerk {
                         ChargerLifecycle::new(&mut self.office).retire_charger(charger, time)?;
                     }
                 }
+                ChargerLifecycle::new(&mut self.office).announce_retirements(time)?;
             }
             DutyKind::Plans => {
                 if let Some(task) = ValidatorPlanner::new(&mut self.office).prepare_planning(time) {

@@ -5,6 +5,7 @@
 //! actors as processes. An actor learns of a scenario's row only at that row's time.
 
 mod allowance;
+mod backups;
 mod clerk;
 pub mod cluster;
 mod contact_groups;

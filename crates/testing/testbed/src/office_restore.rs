@@ -11,6 +11,7 @@ impl OfficeClerk {
     pub fn restore_office(&mut self, world: &World, mut disks: Disks, time: i64) -> anyhow::Result<()> {
         provision_identity(&mut *disks.secure, &world.office_identity)?;
         self.office = Office::open(world.network.clone(), self.policy.clone(), disks, time)?;
+        self.backups.discard_newest_backup();
         let random = u32::from_le_bytes(world.office_identity.secret_key.derive("restored epoch", &time));
         self.office.lease_epoch_from(MemoryLease::new(random));
         Ok(())

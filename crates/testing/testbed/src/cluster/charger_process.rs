@@ -12,7 +12,7 @@ use cowbridge_audit::Metrics;
 use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::{Disks, Node};
 use cowbridge_protocol::{ChargerId, Hash};
-use cowbridge_runtime::spawn_connections;
+use cowbridge_runtime::{allocate_for_other_threads, spawn_connections};
 use cowbridge_scenario::Fault;
 use cowbridge_storage::{Disk, FileDisk};
 use nix::sys::signal::{Signal, raise};
@@ -133,7 +133,8 @@ pub fn run_charger_process() -> anyhow::Result<()> {
         std::process::abort();
     }));
     let options: ChargerOptions = read_value(stdin()).context("cannot read the options from standard input")?;
-    let server = options.start_server(ChargerWorld::open(&options.genesis_path, options.seed, options.network)?)?;
+    let open_world = || ChargerWorld::open(&options.genesis_path, options.seed, options.network);
+    let server = allocate_for_other_threads(|| options.start_server(open_world()?))?;
     let address = options.listen_address;
     let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     write_value(stdout(), &ChargerReport::Listening { port: listener.local_addr()?.port() })?;

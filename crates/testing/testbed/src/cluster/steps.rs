@@ -2,8 +2,7 @@
 
 use std::ops::{Index, RangeInclusive};
 
-use cowbridge_protocol::ChargerId;
-use cowbridge_scenario::Scenario;
+use cowbridge_scenario::{FaultKind, Scenario};
 
 use crate::{Event, EventKind, Schedule};
 
@@ -28,9 +27,7 @@ pub(super) struct Step {
 impl Step {
     /// Returns one step per event of `schedule`.
     pub fn list_steps(scenario: &Scenario, schedule: &Schedule) -> impl Iterator<Item = Self> {
-        let is_tampered = Vec::from_iter(
-            ChargerId::range(0..scenario.chargers.len() as u32).map(|charger| scenario.is_tampered(charger)),
-        );
+        let is_tampered = scenario.mark_chargers(FaultKind::is_tampering);
         (0..).zip(&schedule.events).map(move |(event, &Event { time, kind })| {
             let (client, server) = match Schedule::list_parties(scenario, kind) {
                 [Some(charger), Some(visitor)] if charger < scenario.chargers.len() => (visitor, Some(charger)),

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod bursts;
+mod certified_liars;
 mod certified_valleys;
 mod convergence;
 mod forks;
@@ -11,6 +12,7 @@ mod lifecycle;
 mod office;
 mod online;
 mod proofs;
+mod pruning;
 mod regions;
 mod replay;
 mod short_contacts;

@@ -1,6 +1,7 @@
 //! Runs a scenario in the simulator with the invariants checked at every step.
 
 use std::collections::BTreeMap;
+use std::panic::RefUnwindSafe;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -12,8 +13,8 @@ use cowbridge_scenario::Scenario;
 use cowbridge_slices::{FaultImpact, QuorumPlan, TrafficHistory};
 use cowbridge_sync::ContactError;
 use cowbridge_testbed::{
-    AllowanceOptions, Firmware, FirmwareOpener, Interleaving, OfficeCommand, Preamble, SimOptions, Visitor, World,
-    open_firmware, simulate_with_firmware,
+    AllowanceOptions, Firmware, FirmwareOpener, HonestFirmware, Interleaving, OfficeCommand, Preamble, SimOptions,
+    Visitor, World, open_firmware, simulate_with_firmware,
 };
 use parking_lot::Mutex;
 
@@ -29,6 +30,9 @@ const SAFETY_CHECKS: [&str; 2] = ["no_conflicting_finality", "spending_within_ca
 /// Gets the charger, the time and the node of an honest charger.
 type Inspector = Arc<dyn Fn(ChargerId, i64, &Node) + Send + Sync>;
 
+/// Like [`Inspector`].
+pub type NodeAdjuster = Arc<dyn Fn(ChargerId, i64, &mut Node) + Send + Sync + RefUnwindSafe>;
+
 #[derive(Clone)]
 pub struct Replay {
     pub scenario: Scenario,
@@ -40,10 +44,13 @@ pub struct Replay {
     /// A charger that runs as [`Twins`] instead of its tampered firmware.
     pub twin_charger: Option<ChargerId>,
     pub tuning: Tuning,
+    /// Called before each contact of an honest charger.
+    pub adjust_node: Option<NodeAdjuster>,
 }
 
 struct InspectedFirmware {
-    firmware: Box<dyn Firmware>,
+    firmware: HonestFirmware,
+    adjust_node: Option<NodeAdjuster>,
     charger: ChargerId,
     time: i64,
     inspect: Inspector,
@@ -52,6 +59,9 @@ struct InspectedFirmware {
 impl Firmware for InspectedFirmware {
     fn begin_contact(&mut self, preamble: &Preamble) -> Result<(), ContactError> {
         self.time = preamble.time;
+        if let Some(adjust_node) = &self.adjust_node {
+            adjust_node(self.charger, self.time, self.firmware.charger.get_node_mut());
+        }
         self.firmware.begin_contact(preamble)
     }
 
@@ -146,13 +156,14 @@ impl Replay {
             if self.twin_charger == Some(charger) {
                 return Ok(Box::new(Twins::open(world, charger, policy)?));
             }
-            let firmware =
-                open_firmware(&World { tuning: self.tuning, ..world.clone() }, (charger, policy), faults, disks)?;
+            let world = &World { tuning: self.tuning, ..world.clone() };
             if self.scenario.is_tampered(charger) {
-                return Ok(firmware);
+                return open_firmware(world, (charger, policy), faults, disks);
             }
+            let (firmware, adjust_node) =
+                (HonestFirmware::open(world, policy, disks.0, disks.1)?, self.adjust_node.clone());
             inspect(charger, 0, firmware.get_node());
-            Ok(Box::new(InspectedFirmware { firmware, charger, time: 0, inspect: inspect.clone() }))
+            Ok(Box::new(InspectedFirmware { firmware, adjust_node, charger, time: 0, inspect: inspect.clone() }))
         };
         let options = SimOptions {
             seed: self.seed,

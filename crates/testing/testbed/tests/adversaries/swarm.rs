@@ -118,6 +118,7 @@ pub fn draw_replay(seed: u64) -> Replay {
         twin_charger,
         office_commands: Vec::new(),
         tuning: Default::default(),
+        adjust_node: None,
     }
 }
 
@@ -223,6 +224,7 @@ fn build_every_fault_replay() -> Replay {
         twin_charger: None,
         office_commands: Vec::new(),
         tuning: Default::default(),
+        adjust_node: None,
     }
 }
 

@@ -84,6 +84,7 @@ impl Trace {
             twin_charger: None,
             office_commands: Vec::new(),
             tuning: Default::default(),
+            adjust_node: None,
         };
         assert!(replay.assess_faults().is_tolerated());
         replay
