@@ -161,6 +161,20 @@ impl Chain {
         self.list_after(length.saturating_sub(1)).iter().take(2).find_map(|segment| segment.get_hash(length))
     }
 
+    /// Like [`Self::get_hash`]; see [`Segment::compute_hash`].
+    #[inline]
+    pub fn compute_hash(&self, length: u32) -> Option<Hash> {
+        if length > 0 && length == self.get_end() {
+            return Some(self.last_run.end_hash);
+        }
+        self.list_after(length.saturating_sub(1)).iter().take(2).find_map(|segment| segment.compute_hash(length))
+    }
+
+    /// See [`Segment::drop_hashes`].
+    pub fn drop_hashes(&mut self) {
+        self.segments.iter_mut().for_each(Segment::drop_hashes);
+    }
+
     /// Returns a segment of this chain that conflicts with `segment`.
     pub fn find_conflict(&self, segment: &Segment) -> Option<&Segment> {
         let neighbors = self.list_after((segment.get_block_index() * BLOCK_LENGTH).saturating_sub(1));

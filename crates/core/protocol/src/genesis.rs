@@ -1,11 +1,11 @@
 //! The file that every charger is installed with: the roster and the opening balances.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{decode, encode};
-use crate::{
-    ChannelLink, ChargerId, DecodeError, DriverId, Hash, LedgerKey, OpeningsIndex, PublicKey, RESERVE, Signable, Stream,
-};
+use crate::codec::{Reader, decode, encode};
+use crate::{ChannelLink, ChargerId, DecodeError, DriverId, Hash, LedgerKey, PublicKey, RESERVE, Signable, Stream};
 
 /// What is public about a charger.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -131,25 +131,23 @@ impl Genesis {
 
     /// Decrypts the opening balances, and checks them against the roster.
     pub fn unseal_openings(&self, ledger_key: &LedgerKey) -> Result<Openings, DecodeError> {
-        decode(&unseal_bytes(self.sealed_openings.clone(), &self.roster.openings_hash, ledger_key)?)
+        let (mut bytes, openings_hash) = (self.sealed_openings.clone(), &self.roster.openings_hash);
+        ledger_key.apply_keystream(Stream::Openings, 0, 0, openings_hash, &mut bytes);
+        check_openings_hash(blake3::keyed_hash(&ledger_key.0, &bytes), openings_hash)?;
+        decode(&bytes)
     }
 
-    /// Like [`Self::unseal_openings`], for a reader that leaves them in the file.
-    pub fn index_openings(self, ledger_key: &LedgerKey) -> Result<OpeningsIndex, DecodeError> {
-        let hash = self.roster.openings_hash;
-        OpeningsIndex::new(&unseal_bytes(self.sealed_openings, &hash, ledger_key)?, ledger_key, hash)
-    }
-
-    /// Returns the offset of the sealed opening balances in the encoding of `self`.
-    pub fn locate_openings(&self) -> usize {
-        encode(&(&self.roster, self.sealed_openings.len())).len()
+    /// Decodes the roster from a `prefix` of the encoding of a genesis. Returns it with the range of the sealed opening
+    /// balances in that encoding, for an [`OpeningsIndex`](crate::OpeningsIndex).
+    pub fn decode_roster(prefix: &[u8]) -> Result<(Roster, Range<u64>), DecodeError> {
+        let mut reader = Reader::new(prefix);
+        let (roster, byte_count): (Roster, u32) = reader.read_value()?;
+        let start = (prefix.len() - reader.get_rest().len()) as u64;
+        Ok((roster, start..start + u64::from(byte_count)))
     }
 }
 
-fn unseal_bytes(mut bytes: Vec<u8>, openings_hash: &Hash, ledger_key: &LedgerKey) -> Result<Vec<u8>, DecodeError> {
-    ledger_key.apply_keystream(Stream::Openings, 0, 0, openings_hash, &mut bytes);
-    if blake3::keyed_hash(&ledger_key.0, &bytes) != *openings_hash {
-        return Err(DecodeError::Malformed("the genesis file does not belong to this ledger key".into()));
-    }
-    Ok(bytes)
+pub(crate) fn check_openings_hash(computed: blake3::Hash, openings_hash: &Hash) -> Result<(), DecodeError> {
+    let report_mismatch = || DecodeError::Malformed("the genesis file does not belong to this ledger key".into());
+    (computed == *openings_hash).then_some(()).ok_or_else(report_mismatch)
 }

@@ -3,8 +3,9 @@
 //! A log is cut into blocks of [`BLOCK_LENGTH`] entries. The origin signs a head at the end of each block and at its
 //! tip. A [`Segment`] lies within one block and ends at a signed head, so it verifies and travels by itself.
 
-use std::sync::Arc;
+use std::borrow::Cow;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,8 @@ pub(crate) struct Run {
     /// Bit `sequence % 64` is set once that entry's authorizations have been found valid, which is a pure function of
     /// the hashes in this run.
     authorized_entries: AtomicU64,
+    /// The hash before each entry, once a reference to one that `operations` has dropped is needed.
+    restored_hashes: OnceLock<Box<[Hash]>>,
 }
 
 /// Well-formed streams of one block, and the hashes that they continue from.
@@ -82,12 +85,37 @@ impl Run {
             },
         );
         let head = sign(Head { log: streams.log, length: streams.end, hash, authorization_hash });
-        Self { head, operations, authorizations, authorized_entries: AtomicU64::new(0) }
+        Self {
+            head,
+            operations,
+            authorizations,
+            authorized_entries: AtomicU64::new(0),
+            restored_hashes: OnceLock::new(),
+        }
     }
 
     #[inline]
     pub(crate) fn get_hash(&self, length: u32) -> &Hash {
-        self.operations.get_hash(length).unwrap_or(&self.head.value.hash)
+        match self.operations.is_marked(length) {
+            true => self.operations.get_hash(length).unwrap_or(&self.head.value.hash),
+            false => self.restore_hash(length),
+        }
+    }
+
+    #[cold]
+    fn restore_hash(&self, length: u32) -> &Hash {
+        let hashes = self.restored_hashes.get_or_init(|| self.operations.compute_hashes().collect());
+        &hashes[(length - self.operations.start) as usize]
+    }
+
+    /// Like [`Self::get_hash`], but it keeps no dropped hash in memory.
+    #[inline]
+    pub(crate) fn compute_hash(&self, length: u32) -> Hash {
+        if self.operations.is_marked(length) || self.restored_hashes.get().is_some() {
+            return *self.get_hash(length);
+        }
+        let index = (length - self.operations.start) as usize;
+        self.operations.compute_hashes().nth(index).expect("an unmarked entry lies in the stream")
     }
 
     #[inline]
@@ -280,6 +308,26 @@ impl Segment {
         (self.get_start()..=self.end).contains(&length).then(|| self.run.get_hash(length))
     }
 
+    /// Like [`Self::get_hash`], but it keeps no [dropped](Self::drop_hashes) hash in memory.
+    #[inline]
+    pub fn compute_hash(&self, length: u32) -> Option<Hash> {
+        (self.get_start()..=self.end).contains(&length).then(|| self.run.compute_hash(length))
+    }
+
+    /// Frees the hashes between the first and the last one. They are computed again when they are needed.
+    pub fn drop_hashes(&mut self) {
+        let Run { head, operations, authorizations, authorized_entries, restored_hashes } = &*self.run;
+        if operations.has_later_marks() || restored_hashes.get().is_some() {
+            self.run = Arc::new(Run {
+                head: head.clone(),
+                operations: operations.clone_without_marks(),
+                authorizations: authorizations.clone(),
+                authorized_entries: authorized_entries.load(Ordering::Relaxed).into(),
+                restored_hashes: OnceLock::new(),
+            });
+        }
+    }
+
     /// Returns the operations stream of entries `start..end`, which must lie in this segment.
     pub fn get_operations(&self, start: u32, end: u32) -> &[u8] {
         assert!(self.get_start() <= start && end <= self.end, "{start}..{end} is outside {self:?}");
@@ -338,14 +386,14 @@ impl Segment {
     /// Returns whether the two segments of one log overlap or touch, and disagree there.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         let (shorter, longer) = if self.end <= other.end { (self, other) } else { (other, self) };
-        longer.get_hash(shorter.end).is_some_and(|hash| *hash != shorter.get_head().value.hash)
+        longer.compute_hash(shorter.end).is_some_and(|hash| hash != shorter.get_head().value.hash)
     }
 
     /// Returns the union of two segments of one block, or `None` if there is a gap or a conflict between them.
     pub fn merge(&self, other: &Self) -> Option<Self> {
         let is_upper = (self.end, other.get_authorized_start()) >= (other.end, self.get_authorized_start());
         let (lower, upper) = if is_upper { (other, self) } else { (self, other) };
-        if *upper.get_hash(lower.end)? != lower.get_head().value.hash {
+        if upper.compute_hash(lower.end)? != lower.get_head().value.hash {
             return None;
         }
         let joins_authorizations = lower.get_authorized_start() < upper.get_authorized_start()
@@ -364,12 +412,78 @@ impl Segment {
         let lower_mask = ((1_u128 << (junction - upper.get_block_index() * BLOCK_LENGTH)) - 1) as u64;
         let [lower_entries, upper_entries] =
             [first_authorized, upper].map(|part| part.run.authorized_entries.load(Ordering::Relaxed));
+        let first_operations = &first.run.operations;
+        let first_operations = if first_operations.is_marked(start) {
+            Cow::Borrowed(first_operations)
+        } else {
+            first_operations.restore_marks()
+        };
         Some(Self::from_run(Run {
             head: upper.run.head.clone(),
-            operations: first.run.operations.concatenate(start..lower.end, &upper.run.operations),
+            operations: first_operations.concatenate(start..lower.end, &upper.run.operations.restore_marks()),
             authorizations: (first_authorized.run.authorizations)
                 .concatenate(authorized_start..junction, &upper.run.authorizations),
             authorized_entries: AtomicU64::new(lower_entries & lower_mask | upper_entries & !lower_mask),
+            restored_hashes: OnceLock::new(),
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Roster, SegmentWriter};
+
+    #[test]
+    fn segments_without_hashes_merge_and_read_like_those_with_them() {
+        let (secret_key, key) = (SecretKey::from([1; 32]), LedgerKey([2; 32]));
+        let office_key = secret_key.get_public_key();
+        let roster = Roster { office_key, start_time: 0, chargers: Vec::new(), habits: None, openings_hash: [0; 32] };
+        let (directory, log) = (Directory::new(roster), ChargerId(crate::MAX_CHARGER_COUNT as u32 - 1));
+        let entries = Vec::from_iter((0..6_u8).map(|index| [vec![index << 4; 5 * usize::from(index)], vec![index]]));
+        let mut segments = Vec::new();
+        for end in 1..=entries.len() {
+            let segment = Segment::append_entries(&directory, (&secret_key, &key), log, None, &entries[..end]);
+            for start in 0..end as u32 {
+                segments.extend([crop_run(&segment, start), segment.narrow(start, start)]);
+            }
+        }
+        let drop_hashes = |mut segment: Segment| {
+            segment.drop_hashes();
+            segment
+        };
+        let describe = |segment: Segment| {
+            let lengths = || segment.get_start()..=segment.end;
+            let suffixes = Vec::from_iter((segment.get_start()..segment.end).map(|start| segment.narrow(start, 0)));
+            let (bytes, hashes) =
+                (SegmentWriter::encode_all(&suffixes), Vec::from_iter(lengths().map(|it| segment.compute_hash(it))));
+            assert_eq!(hashes, Vec::from_iter(lengths().map(|length| segment.get_hash(length).copied())));
+            assert_eq!(segment.get_log(), log);
+            (bytes, hashes)
+        };
+        for (left, right) in segments.iter().flat_map(|left| segments.iter().map(move |right| (left, right))) {
+            let expected = left.merge(right).map(describe);
+            for right in [right.clone(), drop_hashes(right.clone())] {
+                let merged = drop_hashes(left.clone()).merge(&right);
+                assert_eq!(merged.clone().map(drop_hashes).map(describe), expected, "{left:?} and {right:?}");
+                assert_eq!(merged.map(describe), expected, "{left:?} and {right:?}");
+            }
+        }
+    }
+
+    /// Returns `segment.narrow(start, start)` in a run that has no earlier entry.
+    fn crop_run(segment: &Segment, start: u32) -> Segment {
+        let [operations, authorizations] = segment.run.get_streams(start, start);
+        let streams = Streams {
+            log: segment.get_log(),
+            start,
+            authorized_start: start,
+            end: segment.end,
+            start_hash: *segment.run.get_hash(start),
+            start_authorization_hash: *segment.run.get_authorization_hash(start),
+            operations,
+            authorizations,
+        };
+        Segment::from_run(Run::build(&streams, |_| segment.get_head().clone()))
     }
 }

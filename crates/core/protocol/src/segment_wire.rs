@@ -57,7 +57,7 @@ impl SegmentWriter {
             start,
             authorized_start,
             end,
-            start_hash: has_start_hash.then(|| *run.get_hash(start)),
+            start_hash: has_start_hash.then(|| run.compute_hash(start)),
             start_authorization_hash: *run.get_authorization_hash(authorized_start),
             signature: run.head.signature,
             operations,

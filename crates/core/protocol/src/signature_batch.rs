@@ -2,6 +2,8 @@
 //!
 //! `ed25519_zebra` has the same equation, but decompresses each key in every batch, which is a quarter of its cost.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
@@ -18,10 +20,14 @@ fn compute_challenge(commitment: &[u8; 32], key: &PublicKey, digest: &Hash) -> S
     Scalar::from_bytes_mod_order_wide(&hash.into())
 }
 
-/// Keeps each key that it has decompressed, so pass it only the keys of chargers and of the office.
+/// They take 1.6 MB. The keys that sign most often tend to come first.
+const MAX_CACHED_KEY_COUNT: usize = 5_000;
+
+/// Keeps the first keys that it has decompressed, so pass it only the keys of chargers and of the office.
 #[derive(Default)]
 pub struct BatchVerifier {
     points: DashMap<PublicKey, EdwardsPoint, foldhash::fast::RandomState>,
+    point_count: AtomicUsize,
 }
 
 impl BatchVerifier {
@@ -58,7 +64,12 @@ impl BatchVerifier {
 
     fn decompress_key(&self, key: &PublicKey) -> Option<EdwardsPoint> {
         let cached = self.points.get(key).map(|point| *point);
-        cached.or_else(|| CompressedEdwardsY(key.0).decompress().inspect(|&point| _ = self.points.insert(*key, point)))
+        let cache_point = |&point: &EdwardsPoint| {
+            if self.point_count.load(Ordering::Relaxed) < MAX_CACHED_KEY_COUNT {
+                self.point_count.fetch_add(self.points.insert(*key, point).is_none().into(), Ordering::Relaxed);
+            }
+        };
+        cached.or_else(|| CompressedEdwardsY(key.0).decompress().inspect(cache_point))
     }
 }
 

@@ -4,6 +4,7 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path};
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use cowbridge_phone::{PortableFile, RosterFile};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{DecodeError, Directory, Genesis, Record, VerifyError};
 use cowbridge_storage::FileDisk;
-use cowbridge_storage::frames::{FRAME_OVERHEAD, decode_frame, encode_frame};
+use cowbridge_storage::frames::{FRAME_OVERHEAD, check_frame, decode_frame, encode_frame};
 use cowbridge_storage::header::{MAX_HEADER_BYTES, check_header, format_header};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -67,17 +68,9 @@ impl GenesisFile {
         RosterFile { roster: self.genesis.roster.clone(), enrolments: self.enrolments.clone() }
     }
 
-    pub(crate) fn build_directory(&self, identity: &Identity) -> Result<Directory, RuntimeError> {
-        let directory = self.extract_roster().build_directory()?;
-        if identity.network != *directory.get_network() {
-            return Err(NodeError::ForeignNetwork("secure directory").into());
-        }
-        Ok(directory)
-    }
-
     /// Decrypts the opening balances with the ledger key of `identity`.
     pub fn unseal_network(&self, identity: &Identity) -> Result<Network, RuntimeError> {
-        let directory = self.build_directory(identity)?;
+        let directory = build_own_directory(&self.extract_roster(), identity)?;
         let openings = self.genesis.unseal_openings(&identity.ledger_key).map_err(VerifyError::from)?;
         Ok(Network { directory, openings: openings.into() })
     }
@@ -127,6 +120,19 @@ pub fn write_value(output: &mut dyn Write, value: &impl Serialize) -> io::Result
     output.write_all(&encode_frame(&encode(value)))
 }
 
+pub(crate) fn report_corruption(path: &Path, offset: u64, error: &dyn std::error::Error) -> RuntimeError {
+    RuntimeError::reject_file(path, format!("the file is truncated or corrupt at offset={offset}: {error}"))
+}
+
+/// Returns the directory of `roster_file`, which must be of the cooperative of `identity`.
+pub(crate) fn build_own_directory(roster_file: &RosterFile, identity: &Identity) -> Result<Directory, RuntimeError> {
+    let directory = roster_file.build_directory()?;
+    if identity.network != *directory.get_network() {
+        return Err(NodeError::ForeignNetwork("secure directory").into());
+    }
+    Ok(directory)
+}
+
 /// Reads the frames after the header one at a time.
 pub struct FrameReader<'a> {
     path: &'a Path,
@@ -150,8 +156,12 @@ impl<'a> FrameReader<'a> {
         Ok(Self { path, input, version, offset: header.len() as u64 })
     }
 
-    pub(crate) fn into_file(self) -> File {
-        self.input.into_inner()
+    /// Checks the next frame without keeping it in memory. Returns the file, and the range of that frame's payload in it.
+    pub(crate) fn locate_payload(mut self) -> Result<(File, Range<u64>), RuntimeError> {
+        let length = check_frame(&mut self.input).map_err(RuntimeError::from_io(self.path))?;
+        let length = length.map_err(|error| report_corruption(self.path, self.offset, &error))?;
+        let start = self.offset + FRAME_OVERHEAD as u64;
+        Ok((self.input.into_inner(), start..start + u64::from(length)))
     }
 
     pub fn read_value<T: DeserializeOwned>(&mut self) -> Result<T, RuntimeError> {
@@ -171,9 +181,7 @@ impl<'a> FrameReader<'a> {
         let length = frame.first_chunk().map_or(0, |&length| u32::from_le_bytes(length));
         read_bytes(&mut frame, length.min(MAX_FRAME_BYTES).into())?;
         self.offset += frame.len() as u64;
-        let reject = |error: &dyn std::error::Error| {
-            RuntimeError::reject_file(path, format!("the file is truncated or corrupt at offset={offset}: {error}"))
-        };
+        let reject = |error: &dyn std::error::Error| report_corruption(path, offset, error);
         let (payload, _) = decode_frame(&frame).map_err(|error| reject(&error))?;
         decode(self.version, payload).map_err(|error| reject(&error))
     }

@@ -59,9 +59,11 @@ impl QuorumConfig {
         let resolve_rule =
             |key: &str, set| resolve_set(key, set).map(|set| QuorumRule { quorum_set: set.into(), has_fast_path });
         let default_rule = resolve_rule("quorum_set", &self.quorum_set)?;
+        let valleys =
+            std::collections::HashSet::<&str>::from_iter(list_chargers().map(|(info, _)| info.valley.as_str()));
         let mut valley_rules = BTreeMap::new();
         for (valley, set) in &self.valley_quorum_sets {
-            if list_chargers().all(|(info, _)| info.valley != *valley) {
+            if !valleys.contains(valley.as_str()) {
                 return Err(reject(format!("valley {valley:?} is not in the roster; {ROSTER_ADVICE}")));
             }
             valley_rules.insert(valley.clone(), resolve_rule(&format!("valley_quorum_sets.{valley:?}"), set)?);

@@ -7,10 +7,15 @@ use std::path::Path;
 
 use cowbridge_ledger::{Dependency, Founders};
 use cowbridge_node::{Identity, Network};
-use cowbridge_protocol::{DriverId, OpeningMember, OpeningsIndex, VerifyError};
-use cowbridge_storage::frames::FRAME_OVERHEAD;
+use cowbridge_phone::RosterFile;
+use cowbridge_protocol::codec::decode;
+use cowbridge_protocol::{DecodeError, DriverId, Genesis, OpeningMember, OpeningsIndex, VerifyError};
 
+use crate::files::{build_own_directory, report_corruption};
 use crate::{FrameReader, GenesisFile, PortableFile, RuntimeError};
+
+/// The file is read in pieces of this size, because 400,000 members take 90 MB.
+const CHUNK_BYTES: u64 = 64 * 1_024;
 
 /// Reads a founding member from the genesis file each time. In memory they would take 330 bytes each.
 pub struct StoredOpenings {
@@ -24,13 +29,30 @@ pub struct StoredOpenings {
 impl StoredOpenings {
     /// Like [`GenesisFile::unseal_network`], for the genesis file at `path`.
     pub fn open_network(path: &Path, identity: &Identity) -> Result<Network<Self>, RuntimeError> {
-        let mut reader = FrameReader::open(path, GenesisFile::KIND, GenesisFile::VERSION)?;
-        let payload_offset = reader.offset + FRAME_OVERHEAD as u64;
-        let genesis_file = reader.read_versioned(GenesisFile::decode_payload)?;
-        let directory = genesis_file.build_directory(identity)?;
-        let offset = payload_offset + genesis_file.genesis.locate_openings() as u64;
-        let index = genesis_file.genesis.index_openings(&identity.ledger_key).map_err(VerifyError::from)?;
-        Ok(Network { directory, openings: Self { file: reader.into_file(), offset, index }.into() })
+        let (file, payload) = FrameReader::open(path, GenesisFile::KIND, GenesisFile::VERSION)?.locate_payload()?;
+        let read_bytes = |start: u64, max_bytes: u64| {
+            let mut bytes = vec![0; max_bytes.min(payload.end.saturating_sub(start)) as usize];
+            file.read_exact_at(&mut bytes, start).map(|()| bytes).map_err(RuntimeError::from_io(path))
+        };
+        let reject = |error: DecodeError| report_corruption(path, payload.start, &error);
+        // The roster has no length of its own.
+        let mut prefix_bytes = CHUNK_BYTES;
+        let (roster, openings) = loop {
+            match Genesis::decode_roster(&read_bytes(payload.start, prefix_bytes)?) {
+                Err(_) if payload.start + prefix_bytes < payload.end => prefix_bytes *= 2,
+                result => break result.map_err(reject)?,
+            }
+        };
+        let (offset, end) = (payload.start + openings.start, payload.start + openings.end);
+        let enrolments = decode(&read_bytes(end, u64::MAX)?).map_err(reject)?;
+        let directory = build_own_directory(&RosterFile { roster, enrolments }, identity)?;
+        let mut read_result = Ok(());
+        let chunks = (offset..end).step_by(CHUNK_BYTES as usize).map_while(|start| {
+            read_bytes(start, CHUNK_BYTES.min(end - start)).map_err(|error| read_result = Err(error)).ok()
+        });
+        let index = OpeningsIndex::new(chunks, &identity.ledger_key, directory.get_roster().openings_hash);
+        let index = read_result.map(|()| index)?.map_err(VerifyError::from)?;
+        Ok(Network { directory, openings: Self { file, offset, index }.into() })
     }
 }
 
@@ -49,7 +71,7 @@ impl Founders for StoredOpenings {
 
 #[cfg(test)]
 mod tests {
-    use cowbridge_protocol::{ChargerId, ChargerInfo, Genesis, LedgerKey, Opening, Openings, SecretKey};
+    use cowbridge_protocol::{ChargerId, ChargerInfo, LedgerKey, Opening, Openings, SecretKey};
     use cowbridge_sync::Peer;
 
     use super::*;
@@ -61,9 +83,9 @@ mod tests {
         let key = secret_key.get_public_key();
         let create_opening = |index: u32| Opening { charger: ChargerId(0), amount_wh: 1 << index, root: [7; 16] };
         let create_member = |index: u32| OpeningMember { key, openings: (0..index % 20).map(create_opening).collect() };
-        let openings = Openings((0..200).map(create_member).collect());
+        let openings = Openings((0..2_001).map(create_member).collect());
         let charger = ChargerInfo { name: "C".into(), key, valley: "V".into(), position: None, daily_sessions: 0.0 };
-        let genesis = Genesis::new(key, 0, vec![charger], &openings, &ledger_key);
+        let genesis = Genesis::new(key, 0, vec![charger; 2_000], &openings, &ledger_key);
         let genesis_file = GenesisFile { genesis, enrolments: Vec::new() };
         let network = *genesis_file.extract_roster().build_directory().unwrap().get_network();
         let identity = Identity { network, peer: Peer::Charger(ChargerId(0)), secret_key, ledger_key, enrolment: None };
@@ -73,7 +95,7 @@ mod tests {
         let stored = StoredOpenings::open_network(&path, &identity).unwrap().openings;
         let file = File::options().write(true).open(&path).unwrap();
         std::fs::remove_file(&path).unwrap();
-        for driver in DriverId::range(0..202).chain([DriverId::MAX]) {
+        for driver in DriverId::range(0..2_003).chain([DriverId::MAX]) {
             assert_eq!(stored.read_founder(driver), openings.read_founder(driver), "driver={driver}");
         }
         let end = stored.offset + stored.index.find_range(DriverId(9)).unwrap().end as u64;

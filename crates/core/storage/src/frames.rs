@@ -3,7 +3,7 @@
 //! Layout: payload length (`u32`), CRC-32 of the length and the payload (`u32`), payload; integers are little-endian.
 //! The checksum covers the length so that a zero-filled tail, which a power loss can leave, is not a valid frame.
 
-use std::io;
+use std::io::{self, BufRead, Read};
 
 use crate::{Disk, StorageError, is_unreadable_sector};
 
@@ -41,6 +41,31 @@ pub fn decode_frame(bytes: &[u8]) -> Result<(&[u8], &[u8]), FrameError> {
         return Err(FrameError::Checksum { stored, computed });
     }
     Ok((payload, rest))
+}
+
+/// Like [`decode_frame`], for a frame that is too large for memory. Returns the length of its payload.
+pub fn check_frame(mut input: impl BufRead) -> io::Result<Result<u32, FrameError>> {
+    let mut header = Vec::new();
+    input.by_ref().take(FRAME_OVERHEAD as u64).read_to_end(&mut header)?;
+    let Some((length, (stored, _))) = split_u32(&header).and_then(|(length, rest)| Some((length, split_u32(rest)?)))
+    else {
+        return Ok(decode_frame(&header).map(|_| 0));
+    };
+    let (mut payload, mut hasher) = (input.take(length.into()), crc32fast::Hasher::new());
+    hasher.update(&length.to_le_bytes());
+    while let bytes @ [_, ..] = payload.fill_buf()? {
+        hasher.update(bytes);
+        let byte_count = bytes.len();
+        payload.consume(byte_count);
+    }
+    let required_bytes = FRAME_OVERHEAD as u64 + u64::from(length);
+    Ok(match (payload.limit(), hasher.finalize()) {
+        (0, computed) if computed == stored => Ok(length),
+        (0, computed) => Err(FrameError::Checksum { stored, computed }),
+        (missing_bytes, _) => {
+            Err(FrameError::Truncated { required_bytes, available_bytes: (required_bytes - missing_bytes) as usize })
+        }
+    })
 }
 
 /// Returns the size that the header at the start of `bytes` gives its frame, without checking it.

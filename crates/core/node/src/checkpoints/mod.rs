@@ -1,6 +1,7 @@
 //! Certified checkpoints: proposing, signing, assembling and relaying them, and taking their heads as final. See
 //! `journal/certificates.md`.
 
+mod certificate_guard;
 mod commitments;
 mod conflicts;
 mod exchange;
@@ -19,10 +20,10 @@ use cowbridge_protocol::{
 use cowbridge_storage::{Disk, StorageError};
 use cowbridge_sync::{CheckpointCache, TransferUpdate};
 
+#[cfg(feature = "tamper")]
+pub(crate) use self::certificate_guard::CERTIFICATE_GUARD_FILES;
 pub use self::signer::Verdict;
 pub(crate) use self::signer::{check_checkpoint, draft_checkpoint};
-#[cfg(feature = "tamper")]
-pub(crate) use self::storage::CERTIFICATE_GUARD_FILE;
 use self::storage::HeadStorage;
 use crate::consensus::{Committee, Consensus};
 use crate::evidence::EvidenceStore;

@@ -113,7 +113,12 @@ impl Certifier<'_> {
     pub fn read_transfer_lists(&mut self) {
         let valleys =
             Vec::from_iter(self.replica.get_directory().get_valleys().list_valleys().map(|(valley, _)| valley));
-        let targets = Vec::from_iter(valleys.iter().map(|&valley| self.replica.get_valley_target(valley)));
+        let find_target = |&valley| match self.replica.get_valley_target(valley) {
+            ValleyState::Certified => ValleyState::Certified,
+            _ if self.replica.has_log_without_totals(valley) => ValleyState::Certified,
+            target => target,
+        };
+        let targets = Vec::from_iter(valleys.iter().map(find_target));
         let readers = (targets, self.round);
         let has_new_readers = self.checkpoints.list_readers.as_ref() != Some(&readers);
         for (&valley, _) in valleys.iter().zip(&readers.0).filter(|&(_, &target)| target < ValleyState::Followed) {

@@ -25,6 +25,7 @@ impl Round<'_> {
         {
             self.evidence.halt_signing("another history", self.store);
         }
+        self.consensus.committees.update_distances(self.replica);
         self.update_claimed_accepted_lengths();
         self.replica.wake_blocked_logs();
         // A dependency that is present and does not match wakes its log once, so only new finality repeats the loop.
@@ -59,9 +60,7 @@ impl Round<'_> {
 
     pub(super) fn verify_statements(&mut self, committee_indexes: std::ops::Range<usize>) {
         for index in committee_indexes {
-            let is_voter = self.is_publishing(
-                self.consensus.committees.find_own_scope(&self.consensus.committees.list_committees()[index]),
-            );
+            let is_voter = self.is_publishing_on(&self.consensus.committees.list_committees()[index]);
             self.consensus.committees.list_committees_mut()[index].verify_statements(self.replica, is_voter);
         }
     }
@@ -70,8 +69,9 @@ impl Round<'_> {
     pub(super) fn mark_claim_changed(&mut self, id: ChargerId) {
         if let Some(committee) = self.consensus.committees.find_committee(id, self.replica)
             && self.is_claimed(committee, id)
+            && let Some(scope) = self.consensus.committees.find_own_scope(committee, self.replica)
         {
-            self.consensus.is_statement_stale[self.consensus.committees.find_own_scope(committee) as usize] = true;
+            self.consensus.is_statement_stale[scope as usize] = true;
         }
     }
 
@@ -97,6 +97,7 @@ impl Round<'_> {
             batch.logs.iter().for_each(|&id| self.replica.get_log(id).assert_invariants());
         }
         self.mark_changed_claims(batch, &old_lengths);
+        batch.logs.iter().for_each(|&id| self.replica.drop_distant_hashes(id));
         let final_lengths = self.replica.collect_lanes(batch.valley, batch.index, Log::get_finalized);
         assert!(
             !exceeds_anywhere(&old_final_lengths, &final_lengths),
@@ -171,7 +172,7 @@ impl Round<'_> {
         let committee = &self.consensus.committees.list_committees()[usize::from(valley)];
         committee.get_succession().uses_side(side)
             && (side != Side::Ratified || committee.supports_ratification())
-            && (!side.is_releasable() || self.is_publishing(self.consensus.committees.find_own_scope(committee)))
+            && (!side.is_releasable() || self.is_publishing_on(committee))
     }
 
     /// Returns a function that gives what a member has backed of the followed branches beyond their final lengths.

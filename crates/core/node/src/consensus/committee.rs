@@ -17,7 +17,9 @@ pub(crate) struct Committee {
     valley: ValleyIndex,
     validators: Validators,
     is_nearby: bool,
-    /// Those of all federations but this node.
+    /// See [`Replica::is_distant`].
+    is_distant: bool,
+    /// Those of all federations but this node, or none in a distant valley.
     members: Members,
     /// Stale while `has_unverified_statements` is set.
     ceilings: Ceilings,
@@ -42,6 +44,7 @@ impl Committee {
             valley,
             validators: Validators::new(valley, policy, replica, follows_oversized_sets),
             is_nearby: false,
+            is_distant: replica.is_distant(valley),
             members: Members::new(valley),
             ceilings: Ceilings::default(),
             is_eager: false,
@@ -125,11 +128,18 @@ impl Committee {
         }
     }
 
+    /// Drops the members of a valley that has become distant, and restores those of one that no longer is. Returns whether
+    /// the committee has gained a member.
+    pub(super) fn update_distance(&mut self, replica: &Replica) -> bool {
+        let is_distant = replica.is_distant(self.valley);
+        std::mem::replace(&mut self.is_distant, is_distant) != is_distant && self.update_members(replica)
+    }
+
     /// Returns whether the committee has gained a member.
     fn update_members(&mut self, replica: &Replica) -> bool {
         let federation = &self.validators.get_succession().get_newest().federation;
         let mut ids = Vec::from_iter(self.validators.collect_members());
-        ids.retain(|&id| Some(id) != federation.get_own_node());
+        ids.retain(|&id| Some(id) != federation.get_own_node() && !self.is_distant);
         let log_count = replica.get_directory().get_valleys().get_valley(self.valley).logs.len();
         self.has_unverified_statements = true;
         self.members.replace_members(&ids, |id| federation.is_non_core(id), log_count)

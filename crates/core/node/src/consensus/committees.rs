@@ -74,6 +74,13 @@ impl Committees {
         self.distribute_cached_statements(replica);
     }
 
+    /// See [`Committee::update_distance`].
+    pub fn update_distances(&mut self, replica: &mut Replica) {
+        if self.committees.iter_mut().fold(false, |has_grown, it| it.update_distance(replica) | has_grown) {
+            self.distribute_cached_statements(replica);
+        }
+    }
+
     /// See [`Committee::count_claims`].
     pub fn count_claims(&mut self, replica: &mut Replica) {
         self.committees.iter_mut().for_each(|committee| self.has_coverage_change |= committee.count_claims(replica));
@@ -127,13 +134,14 @@ impl Committees {
         self.is_validator
     }
 
-    /// Returns the scope of this node's statements that covers the valley of `committee`.
-    pub fn find_own_scope(&self, committee: &Committee) -> Scope {
-        if committee.get_validators().has_been_validator() || !self.has_been_validator {
-            Scope::Primary
-        } else {
-            Scope::Secondary
+    /// Returns the scope of this node's statements that covers the valley of `committee`. Anybody can request statements,
+    /// so they cover a valley beyond the nearest only if the node's own sets name it there. It would have to apply them all.
+    pub fn find_own_scope(&self, committee: &Committee, replica: &Replica) -> Option<Scope> {
+        if committee.get_validators().has_been_validator() {
+            return Some(Scope::Primary);
         }
+        let scope = if self.has_been_validator { Scope::Secondary } else { Scope::Primary };
+        replica.is_near(committee.get_valley()).then_some(scope)
     }
 
     pub fn follow_oversized_sets(&mut self, follows_them: bool, replica: &mut Replica) {

@@ -148,7 +148,7 @@ impl Consensus {
         let logs = &replica.get_directory().get_valleys().get_valley(valley).logs;
         let is_publishing = |scope| self.is_publishing(scope, replica, store);
         committee.is_validator()
-            || is_publishing(self.committees.find_own_scope(committee))
+            || self.committees.find_own_scope(committee, replica).is_some_and(is_publishing)
                 && (logs.iter().any(|&id| !committee.has_handed_over(id)) || is_publishing(Scope::Secondary))
     }
 

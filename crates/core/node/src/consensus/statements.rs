@@ -88,7 +88,7 @@ impl Round<'_> {
             .committees
             .list_committees()
             .iter()
-            .filter(|committee| self.consensus.committees.find_own_scope(committee) == scope);
+            .filter(|committee| self.consensus.committees.find_own_scope(committee, self.replica) == Some(scope));
         let sections = committees.map(|committee| {
             let mut ids = self.replica.get_directory().get_valleys().get_valley(committee.get_valley()).logs.clone();
             ids.retain(|&id| self.is_claimed(committee, id));
@@ -114,6 +114,10 @@ impl Round<'_> {
 
     pub(super) fn is_publishing(&self, scope: Scope) -> bool {
         self.consensus.is_publishing(scope, self.replica, self.store)
+    }
+
+    pub(super) fn is_publishing_on(&self, committee: &Committee) -> bool {
+        self.consensus.committees.find_own_scope(committee, self.replica).is_some_and(|scope| self.is_publishing(scope))
     }
 
     /// Lists the scopes that are requested, and whose last statement is stale, evicted or too old at `time`.

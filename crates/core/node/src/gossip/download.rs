@@ -246,10 +246,14 @@ impl Offer<'_> {
         let find_tip = |position: LogPosition| if position.end > position.start { position.end } else { u32::MAX };
         let describe_log = |id: ChargerId| {
             let (log, position, authorization_floor) = (replica.get_log(id), phone.get_log(id), floors.find_floor(id));
-            let matches_tip = log
-                .get_chain()
-                .get_hash(find_tip(position))
-                .map(|hash| salt.compute_fingerprint(hash) == position.fingerprint);
+            let (chain, tip) = (log.get_chain(), find_tip(position));
+            // A distant log has dropped its hashes. The chargers near it find its forks.
+            let is_assumed = !replica.has_totals(id)
+                && (chain.get_run_start()..chain.get_end()).contains(&tip)
+                && !self.evidence.is_convicted(id);
+            let compare_tip =
+                || chain.compute_hash(tip).map(|it| salt.compute_fingerprint(&it) == position.fingerprint);
+            let matches_tip = is_assumed.then_some(true).or_else(compare_tip);
             let is_proved_fork = matches_tip == Some(false) && self.evidence.is_convicted(id);
             LogOffer {
                 end: self.evidence.find_useful_length(id, self.replica),
@@ -260,12 +264,11 @@ impl Offer<'_> {
                 phone: if is_proved_fork { LogPosition::default() } else { position },
             }
         };
+        let find_hashed_tip = |id| if replica.has_totals(id) { find_tip(phone.get_log(id)) } else { u32::MAX };
         let (listed_logs, mut logs) =
             (list_offered_logs(phone, replica.count_logs()), vec![LogOffer::default(); replica.list_logs().len()]);
         let mut is_listed = vec![false; valleys.list_valleys().len()];
-        for id in
-            replica.prefetch_logs(listed_logs.iter().copied(), |id, _| ChainAccess::Hash(find_tip(phone.get_log(id))))
-        {
+        for id in replica.prefetch_logs(listed_logs.iter().copied(), |id, _| ChainAccess::Hash(find_hashed_tip(id))) {
             logs[id] = describe_log(id);
             valleys.find_valley(id).into_iter().for_each(|valley| is_listed[usize::from(valley)] = true);
         }

@@ -170,7 +170,10 @@ impl Node {
 
     /// Commits, or makes only the journal and the own log durable if the last commit is recent.
     fn commit_if_due(&mut self, time: i64) -> Result<(), NodeError> {
-        if self.store.is_commit_due(self.replica.get_directory().list_chargers().count() as u32, time) {
+        let valleys = self.replica.get_directory().get_valleys().list_valleys();
+        // The ballots of a distant valley are empty.
+        let log_counts = valleys.filter(|&(valley, _)| !self.replica.is_distant(valley)).map(|(_, it)| it.logs.len());
+        if self.store.is_commit_due(log_counts.sum::<usize>() as u32, time) {
             return self.commit(time);
         }
         self.gossip.record_arrivals(&self.replica, time);

@@ -101,6 +101,13 @@ impl Node {
         }
     }
 
+    /// Sets how many of the nearest logs keep their account totals even in a certified valley.
+    pub fn set_max_near_log_count(&mut self, count: usize) {
+        self.replica.set_max_near_log_count(count);
+        self.valley_selector.roster_size = 0;
+        self.select_valley_states(None);
+    }
+
     /// Overrides the selection for the valley named `valley` until the next start, or with `None` ends that. It has no effect
     /// before ledger format 4, at the office, or on a valley that the charger must apply.
     pub fn force_valley_state(&mut self, valley: &str, state: Option<ValleyState>) {
@@ -198,6 +205,7 @@ impl Node {
             // The bits of non-negative floats have their order.
             (Some(valley) != own_valley, squared_distance.to_bits(), !is_nearby)
         });
+        self.replica.mark_distant_valleys(&self.valley_selector.order);
         true
     }
 

@@ -252,7 +252,9 @@ impl<'a> AccountReporter<'a> {
             Some((EntryId { log, sequence: it.sequence }, it.find_transfer(self.replica.own_log)?))
         });
         let is_beyond_prefix = |source: EntryId| {
-            self.replica.get_prefix(source.log).is_some_and(|prefix| source.sequence >= prefix.get_length())
+            let prefix = self.replica.get_prefix(source.log);
+            prefix
+                .is_some_and(|prefix| source.sequence >= self.replica.limit_to_totals(source.log, prefix.get_length()))
         };
         let listed = self.replica.certified_transfers.list_transfers(driver);
         held.chain(listed.filter(|&(source, _)| is_beyond_prefix(source)))

@@ -19,7 +19,7 @@ const MAX_PAGE_ACCOUNT_COUNT: usize = 16_384;
 /// A search reads all pages of a log, so this many are merged.
 const MAX_PAGE_COUNT: usize = 16;
 /// Stands for the driver of a delta.
-const UNKNOWN_DRIVER: DriverId = DriverId::MAX;
+pub(super) const UNKNOWN_DRIVER: DriverId = DriverId::MAX;
 /// A smaller code of a deposit is one more than its total.
 const FIRST_RECORD_CODE: u64 = (1 << u32::BITS) + 1;
 
@@ -96,7 +96,7 @@ impl AccountTotals {
     }
 }
 
-/// A page of a [`TotalsTable`] cannot be read. The replica has noted that.
+/// A page of a [`TotalsTable`] cannot be read, which the replica has noted, or the log has no totals.
 pub(crate) struct DamagedPage;
 
 /// Reads a page, like [`Citations::read_account_page`].

@@ -84,9 +84,21 @@ impl ArchiveIndex {
         batch: &mut ArchiveBatch,
         items: impl IntoIterator<Item = (Key, Vec<u8>)>,
     ) {
-        let locations =
-            Vec::from_iter(items.into_iter().map(|(key, payload)| (key.into(), batch.push_frame(&payload))));
-        self.insert_locations(archive, batch, locations);
+        self.insert_bounded_items(archive, batch, items, usize::MAX);
+    }
+
+    /// Like [`Self::insert_items`]. It also writes the last page of items, once `max_item_count` of them are in memory.
+    pub fn insert_bounded_items<Key: Into<u64>>(
+        &mut self,
+        archive: &Archive,
+        batch: &mut ArchiveBatch,
+        items: impl IntoIterator<Item = (Key, Vec<u8>)>,
+        max_item_count: usize,
+    ) {
+        for (key, payload) in items {
+            self.set_slot(Slot { level: 0, key: key.into() }, batch.push_frame(&payload));
+        }
+        self.write_pages(archive, batch, max_item_count);
     }
 
     /// Like [`Self::insert_items`], for frames that have their locations already.
@@ -94,7 +106,16 @@ impl ArchiveIndex {
         for (key, location) in locations {
             self.set_slot(Slot { level: 0, key }, location);
         }
-        while let Some(end) = self.find_inner_page_end() {
+        self.write_pages(archive, batch, usize::MAX);
+    }
+
+    /// Lower levels go first, so that no page is read after it has been put into `batch`.
+    fn write_pages(&mut self, archive: &Archive, batch: &mut ArchiveBatch, max_item_count: usize) {
+        let find_page_end = |index: &Self| {
+            let item_count = index.slots.partition_point(|(slot, _)| slot.level == 0);
+            index.find_inner_page_end().into_iter().chain((item_count >= max_item_count).then_some(item_count)).min()
+        };
+        while let Some(end) = find_page_end(self) {
             let parent = self.slots[end - 1].0.get_parent();
             let start = self.slots.partition_point(|(slot, _)| slot.get_parent() < parent);
             let mut page = self
@@ -171,6 +192,20 @@ mod tests {
         for key in (0..10_000).chain(expected.keys().copied()) {
             assert_eq!(fixture.read_value(key), expected.get(&key).copied(), "key={key}");
         }
+    }
+
+    #[test]
+    fn keeps_few_items_in_memory_if_it_is_bounded() {
+        let (mut fixture, mut end) = (Fixture::new(), 0);
+        for count in (1..12).cycle().take(900) {
+            let mut batch = fixture.archive.begin_batch().unwrap();
+            let items = (end..end + count).map(|key: u32| (key, encode(&key)));
+            fixture.index.insert_bounded_items(&fixture.archive, &mut batch, items, 8);
+            fixture.archive.append_batch(batch).unwrap();
+            assert!(fixture.index.slots.iter().filter(|(slot, _)| slot.level == 0).count() < 8, "end={end}");
+            end += count;
+        }
+        assert!((0..end + 100).all(|key| fixture.read_value(key) == (key < end).then_some(key)));
     }
 
     #[test]

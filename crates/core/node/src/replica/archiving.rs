@@ -14,6 +14,8 @@ use crate::Replica;
 /// Statements name lengths close to the claimed accepted one, so the hashes of this many entries before it stay in
 /// memory.
 const CLAIMED_MEMORY_ENTRY_COUNT: u32 = 256;
+/// The index of a distant log keeps fewer locations in memory, for a further 5% of the archive's size.
+const MAX_DISTANT_LOCATION_COUNT: usize = 8;
 const TYPICAL_BLOCK_BYTES: u64 = 512;
 
 /// The blocks at the start of one log.
@@ -112,7 +114,8 @@ impl<'a> Archiver<'a> {
                 archived.byte_count += payload.len() as u64;
                 (block.get_block_index(), payload)
             });
-            archived.index.insert_items(&self.replica.archive, &mut batch, items);
+            let max_item_count = if log.content.has_totals() { usize::MAX } else { MAX_DISTANT_LOCATION_COUNT };
+            archived.index.insert_bounded_items(&self.replica.archive, &mut batch, items, max_item_count);
             updates.push(ArchiveUpdate { log: id, archived, end_hash: last.get_head().value.hash });
         }
         self.replica.archive.append_batch(batch)?;

@@ -48,8 +48,8 @@ impl CertifiedLog {
 #[derive(Default)]
 pub(crate) struct CertifiedHeads {
     pub logs: BTreeMap<ChargerId, CertifiedLog>,
-    /// Whether `logs` promises more than the guard holds.
-    pub is_unguarded: bool,
+    /// Those of which `logs` promises more than the guard holds.
+    unguarded_logs: Vec<ChargerId>,
 }
 
 impl Replica {
@@ -93,7 +93,7 @@ impl Replica {
             tracing::error!(log = id.0, length = claim.length, "two certificates conflict; keeping the first");
             return false;
         }
-        self.certified_heads.is_unguarded |= claim.length > old_length;
+        self.certified_heads.unguarded_logs.extend((claim.length > old_length).then_some(id));
         let is_new = certified.last_hash.replace(claim.hash) != Some(claim.hash);
         if is_new {
             self.mark_dirty(id);
@@ -115,7 +115,7 @@ impl Replica {
         if let Some((head, certified)) = head.zip(self.certified_heads.logs.get_mut(&id)) {
             votes.certified_length = head.0;
             certified.earlier.retain(|earlier| earlier.0 > head.0);
-            self.certified_heads.is_unguarded |= certified.reached.replace(head) != Some(head);
+            self.certified_heads.unguarded_logs.extend((certified.reached.replace(head) != Some(head)).then_some(id));
         }
     }
 
@@ -126,10 +126,10 @@ impl Replica {
         (may_have_forked && log.votes.certified_length < claim.length).then_some(claim)
     }
 
-    /// Forgets the heads that the guarded ballots cover. Returns whether the others must be guarded.
-    pub(crate) fn prune_certified_heads(&mut self) -> bool {
+    /// Forgets the heads that the guarded ballots cover. Returns the logs whose heads must be guarded.
+    pub(crate) fn prune_certified_heads(&mut self) -> Vec<ChargerId> {
         let get_confirmed = |id: &ChargerId| self.logs.get(id.to_index()).map_or(0, |log| log.get_confirmed());
         self.certified_heads.logs.retain(|id, certified| certified.last.0 > get_confirmed(id));
-        std::mem::take(&mut self.certified_heads.is_unguarded)
+        std::mem::take(&mut self.certified_heads.unguarded_logs)
     }
 }

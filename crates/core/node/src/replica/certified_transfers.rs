@@ -59,6 +59,18 @@ impl CertifiedTransfers {
         self.gapless_lengths.get(log.to_index()).copied().unwrap_or(0)
     }
 
+    pub fn get_request_end(&self, log: ChargerId) -> u32 {
+        self.request_ends.get(&log).copied().unwrap_or(0)
+    }
+
+    /// Notes that the requests in the entries of `log` before `end` have had their notices.
+    pub fn raise_request_end(&mut self, log: ChargerId, end: u32) {
+        if end > self.get_request_end(log) {
+            self.request_ends.insert(log, end);
+            self.has_unsaved_notice = true;
+        }
+    }
+
     /// Lists the own notices, and then those of the `held` entries that they do not replace.
     pub fn merge_notices<'a>(
         &'a self,
@@ -135,7 +147,8 @@ impl Replica {
 
     /// Returns whether the transfer to this charger in the entry `source` is final, and all earlier ones are known.
     pub fn is_transfer_spendable(&self, EntryId { log, sequence }: EntryId) -> bool {
-        sequence < self.get_final_length(log).max(self.certified_transfers.get_gapless_length(log))
+        let final_length = self.limit_to_totals(log, self.get_final_length(log));
+        sequence < final_length.max(self.certified_transfers.get_gapless_length(log))
     }
 
     fn decrypt_item(&self, item: &ListedItem) -> Option<Vec<u8>> {
@@ -150,7 +163,7 @@ impl Replica {
         for head in list.get_checkpoint().heads.iter().filter(|head| valleys.find_valley(head.log) == Some(valley)) {
             // A head counts only once it has been merged.
             let (log, end) = (head.log, head.prefix.length.min(self.get_certified_length(head.log)));
-            if end > self.get_processed_length(log) {
+            if end > self.limit_to_totals(log, self.get_processed_length(log)) {
                 let log_items =
                     &items[items.partition_point(|item| item.log < log)..items.partition_point(|item| item.log <= log)];
                 self.read_listed_log(log, list.find_gapless_start(log, &items)..end, log_items);
@@ -162,7 +175,8 @@ impl Replica {
     /// `items` has every transfer of the `entries` of `log`.
     fn read_listed_log(&mut self, log: ChargerId, entries: Range<u32>, items: &[ListedItem]) {
         let Some(own_log) = self.own_log else { return };
-        let (old_length, final_length) = (self.certified_transfers.get_gapless_length(log), self.get_final_length(log));
+        let old_length = self.certified_transfers.get_gapless_length(log);
+        let final_length = self.limit_to_totals(log, self.get_final_length(log));
         let has_passed_gap =
             || self.get_prefix(own_log).is_some_and(|own| own.has_passed_transfer(log, entries.start - 1));
         let known_length = old_length.max(final_length);
@@ -205,8 +219,8 @@ impl Replica {
 
     fn read_listed_requests(&mut self, item: &ListedItem, plaintext: &[u8], own_log: ChargerId) {
         let (log, sequence) = (item.log, item.sequence);
-        let request_end = self.certified_transfers.request_ends.get(&log).copied().unwrap_or(0);
-        if sequence < request_end.max(self.get_final_length(log)) {
+        let request_end = self.certified_transfers.get_request_end(log);
+        if sequence < request_end.max(self.limit_to_totals(log, self.get_final_length(log))) {
             return;
         }
         let orders = decode::<Vec<Signed<TransferOrder>>>(plaintext).into_iter().flatten();

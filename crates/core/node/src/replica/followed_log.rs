@@ -3,11 +3,13 @@
 //! It decodes only entries that the validators have decided, and checks nothing. So it needs no authorization, no
 //! channel and no grant, and never waits for another log.
 
+use std::sync::LazyLock;
+
 use cowbridge_ledger::{Chain, Dependency, LogState, OpenSession, PageReference, Rejection, Transfer, find_transfer};
 use cowbridge_protocol::{AccountRow, ChargerId, DriverId, Entry, EntryId, Operation};
 use serde::{Deserialize, Serialize};
 
-use super::account_totals::{AccountTotals, DamagedPage, PageReader, TotalsTable};
+use super::account_totals::{AccountTotals, DamagedPage, PageReader, TotalsTable, UNKNOWN_DRIVER};
 use super::decoder::{Decoder, DecodingLimit};
 use super::{AccountEvictor, LogContent, Notice, NoticeKind, Notices};
 use crate::Replica;
@@ -19,6 +21,7 @@ const MERGE_INTERVAL: u32 = 32;
 #[derive(Clone, Copy, Deserialize, Serialize)]
 struct Debtor {
     account: u32,
+    /// [`UNKNOWN_DRIVER`] for an evicted account, until [`Sums::identify_debtors`].
     driver: DriverId,
     max_debt_wh: u32,
     /// Credit of an unknown amount has reached the account.
@@ -42,10 +45,14 @@ struct Sums {
     request_end: u32,
 }
 
+/// What a log without totals reads as.
+static EMPTY_SUMS: LazyLock<Sums> = LazyLock::new(Sums::default);
+
 #[derive(Clone, Deserialize, Serialize)]
 pub(crate) struct FollowedLog {
     decoder: Decoder,
-    sums: Sums,
+    /// `None` in a [distant log](super::distant_logs).
+    sums: Option<Box<Sums>>,
     /// Why the next entry is not decoded.
     #[serde(skip)]
     rejection: Option<Rejection>,
@@ -82,9 +89,7 @@ impl Sums {
             if let Operation::TransferOut { account, .. }
             | Operation::TransferIn { account, .. }
             | Operation::RedeemVoucher { account, .. }
-            | Operation::BindKey { account, .. }
-            | Operation::AdvancedPayment { account, .. }
-            | Operation::ExtendedPayment { account, advanced_wh: 1.., .. } = *operation
+            | Operation::BindKey { account, .. } = *operation
                 && account < account_count
             {
                 let result = self.table.load_account(account, create_page_reader(replica, log));
@@ -165,6 +170,17 @@ impl Sums {
         }
     }
 
+    /// Loads the evicted accounts that have taken an advance. Most advances are returned or repaid within a few entries, so
+    /// this reads fewer pages than a load for each.
+    fn identify_debtors(&mut self, log: ChargerId, replica: &Replica) {
+        for debtor in self.debtors.iter_mut().filter(|debtor| debtor.driver == UNKNOWN_DRIVER) {
+            // The next commit repairs a damaged page.
+            if self.table.load_account(debtor.account, create_page_reader(replica, log)).is_ok() {
+                debtor.driver = self.table.edit_account(debtor.account).driver;
+            }
+        }
+    }
+
     /// Notes that the account had escrow, and so no debt.
     fn spend_escrow(&mut self, account: u32) -> &mut AccountTotals {
         self.debtors.retain(|debtor| debtor.account != account);
@@ -198,7 +214,8 @@ impl Sums {
                 None => self.unresolved_transfers.push((account, source)),
             }
         }
-        for debtor in self.debtors.iter_mut().filter(|debtor| debtor.may_have_repaid) {
+        for debtor in self.debtors.iter_mut().filter(|debtor| debtor.may_have_repaid && debtor.driver != UNKNOWN_DRIVER)
+        {
             if let Some(totals) = self.table.find_resident_driver(debtor.driver)
                 && let Some(deposited_wh) = totals.read_deposited_wh(log, replica)
             {
@@ -224,12 +241,39 @@ fn find_value<K: Copy + Ord>(list: &[(K, u32)], key: K) -> u32 {
 
 impl FollowedLog {
     pub fn new(log: ChargerId) -> Self {
-        Self {
-            decoder: Decoder::from_state(&LogState::new(log)),
-            sums: Sums::default(),
-            rejection: None,
-            scanner: None,
-        }
+        Self { sums: Some(Box::default()), ..Self::new_without_totals(log) }
+    }
+
+    pub fn new_without_totals(log: ChargerId) -> Self {
+        Self { decoder: Decoder::from_state(&LogState::new(log)), sums: None, rejection: None, scanner: None }
+    }
+
+    pub(super) fn clone_without_totals(&self) -> Self {
+        Self { decoder: self.decoder.clone(), sums: None, rejection: self.rejection.clone(), scanner: None }
+    }
+
+    #[inline]
+    pub fn has_totals(&self) -> bool {
+        self.sums.is_some()
+    }
+
+    #[inline]
+    fn get_sums(&self) -> &Sums {
+        self.sums.as_deref().unwrap_or_else(|| &EMPTY_SUMS)
+    }
+
+    fn find_table(&self) -> Result<&TotalsTable, DamagedPage> {
+        self.sums.as_ref().map(|sums| &sums.table).ok_or(DamagedPage)
+    }
+
+    /// Returns the length below which every transfer request has had its notice.
+    pub(super) fn find_request_end(&self) -> u32 {
+        self.get_sums().request_end.max(self.decoder.get_length())
+    }
+
+    /// Gives the transfer requests in the entries before `end` no notice.
+    pub(super) fn skip_requests(&mut self, end: u32) {
+        self.sums.iter_mut().for_each(|sums| sums.request_end = sums.request_end.max(end));
     }
 
     /// Continues after the entries of `state`, whose notices are `notices`. Returns `None` if a page of it is damaged.
@@ -253,7 +297,7 @@ impl FollowedLog {
             notices,
             ..Sums::default()
         };
-        Some(Self { decoder: Decoder::from_state(state), sums, rejection: None, scanner: None })
+        Some(Self { decoder: Decoder::from_state(state), sums: Some(sums.into()), rejection: None, scanner: None })
     }
 
     #[inline]
@@ -263,11 +307,11 @@ impl FollowedLog {
 
     #[inline]
     pub fn get_notices(&self) -> &Notices {
-        &self.sums.notices
+        &self.get_sums().notices
     }
 
     pub(super) fn get_notices_mut(&mut self) -> &mut Notices {
-        &mut self.sums.notices
+        &mut self.sums.as_mut().expect("only a log with totals has notices").notices
     }
 
     #[inline]
@@ -276,33 +320,33 @@ impl FollowedLog {
     }
 
     pub fn list_open_sessions(&self) -> &[OpenSession] {
-        &self.sums.open_sessions
+        &self.get_sums().open_sessions
     }
 
     pub fn has_passed_transfer(&self, source: ChargerId, sequence: u32) -> bool {
-        sequence < find_value(&self.sums.transfer_ends, source)
+        sequence < find_value(&self.get_sums().transfer_ends, source)
     }
 
     /// Returns `false` only if the driver owes nothing here. It reads no account.
     #[inline]
     pub fn may_have_debt(&self, driver: DriverId) -> bool {
-        self.sums.debtors.iter().any(|debtor| debtor.driver == driver)
+        self.get_sums().debtors.iter().any(|debtor| debtor.driver == driver)
     }
 
     pub fn has_resident_account(&self, driver: DriverId) -> bool {
-        self.sums.table.find_resident_driver(driver).is_some()
+        self.get_sums().table.find_resident_driver(driver).is_some()
     }
 
     pub fn count_resident_accounts(&self, replica: &Replica) -> usize {
-        self.sums.table.count_resident_accounts(&replica.directory)
+        self.get_sums().table.count_resident_accounts(&replica.directory)
     }
 
     pub fn read_account(&self, index: u32, replica: &Replica) -> Result<Option<AccountTotals>, DamagedPage> {
-        self.sums.table.read_account(index, create_page_reader(replica, self.decoder.get_log()))
+        self.find_table()?.read_account(index, create_page_reader(replica, self.decoder.get_log()))
     }
 
     pub fn read_driver(&self, driver: DriverId, replica: &Replica) -> Result<Option<AccountTotals>, DamagedPage> {
-        self.sums.table.read_driver(driver, create_page_reader(replica, self.decoder.get_log()))
+        self.find_table()?.read_driver(driver, create_page_reader(replica, self.decoder.get_log()))
     }
 
     /// Returns the transfer out in an entry of the decoded prefix.
@@ -313,8 +357,9 @@ impl FollowedLog {
     /// Returns the row that an applied log would give. Without the last deposited grant, its `deposited_wh` is the least
     /// that the entries prove, so that a reader who knows the grant still computes the true balance.
     pub fn describe_account(&self, driver: DriverId, replica: &Replica) -> Result<FollowedRow, DamagedPage> {
-        let (log, sums) = (self.decoder.get_log(), &self.sums);
-        let mut totals = self.read_driver(driver, replica)?.unwrap_or(AccountTotals::new(u32::MAX, driver));
+        let (log, sums) = (self.decoder.get_log(), self.get_sums());
+        let totals = sums.table.read_driver(driver, create_page_reader(replica, log))?;
+        let mut totals = totals.unwrap_or(AccountTotals::new(u32::MAX, driver));
         let (index, mut lacks_transfer) = (totals.index, false);
         for &(_, source) in sums.unresolved_transfers.iter().filter(|&&(account, _)| account == index) {
             let amount_wh = replica.read_counted_transfer_wh(source);
@@ -326,7 +371,7 @@ impl FollowedLog {
         let deposited_wh = totals.read_deposited_wh(log, replica).unwrap_or_else(min_deposited_wh);
         let balance_wh = deposited_wh.cast_signed().wrapping_sub(totals.outflow_wh);
         let row = AccountRow {
-            log_length: self.decoder.get_length(),
+            log_length: if self.has_totals() { self.decoder.get_length() } else { 0 },
             escrow_wh: balance_wh.max(0).cast_unsigned(),
             deposited_wh,
             debt_wh: balance_wh.min(0).unsigned_abs(),
@@ -342,15 +387,18 @@ impl FollowedLog {
     /// Extends the decoded prefix along `chain`.
     pub fn decode_entries(&mut self, replica: &Replica, chain: &Chain, limit: DecodingLimit) {
         let Self { decoder, sums, rejection, scanner } = self;
-        let visit = |decoder: &Decoder, entry: &Entry| sums.add_entry(decoder, entry, replica);
+        let visit = |decoder: &Decoder, entry: &Entry| {
+            sums.as_mut().map_or(Ok(()), |sums| sums.add_entry(decoder, entry, replica))
+        };
         *rejection = decoder.decode_entries(replica, chain, limit, visit).err();
+        sums.iter_mut().for_each(|sums| sums.identify_debtors(decoder.get_log(), replica));
         scanner.take_if(|scanner| scanner.get_length() <= decoder.get_length());
     }
 
     /// Finds the transfer requests in the entries of `chain` beyond the decoded prefix. An order needs no finality, because
     /// it depends only on the driver's signature.
     fn scan_requests(&mut self, replica: &Replica, chain: &Chain) {
-        let Sums { notices, request_end, .. } = &mut self.sums;
+        let Some(Sums { notices, request_end, .. }) = self.sums.as_deref_mut() else { return };
         let visit = |decoder: &Decoder, entry: &Entry| {
             let (sequence, operations) = (decoder.get_length(), entry.operations.iter());
             if sequence >= *request_end {
@@ -361,13 +409,14 @@ impl FollowedLog {
         // The decoded prefix reaches an entry that stops the scan, and then finds the later requests.
         let scanner = self.scanner.get_or_insert_with(|| self.decoder.clone().into());
         _ = scanner.decode_entries(replica, chain, DecodingLimit::from_end(chain.get_end()), visit);
-        self.sums.request_end = scanner.get_length().max(self.sums.request_end);
+        *request_end = scanner.get_length().max(*request_end);
     }
 
     /// Forgets that the entries from `length` on were scanned, because another branch replaces them.
     pub fn rewind_request_scan(&mut self, length: u32) {
-        (self.sums.request_end, self.scanner) = (self.sums.request_end.min(length), None);
-        self.sums.notices.own.retain(|notice| notice.sequence < length);
+        let Some(sums) = &mut self.sums else { return };
+        (sums.request_end, self.scanner) = (sums.request_end.min(length), None);
+        sums.notices.own.retain(|notice| notice.sequence < length);
     }
 
     /// See [`TotalsTable::evict_accounts`].
@@ -376,16 +425,16 @@ impl FollowedLog {
         replica: &Replica,
         write_page: impl FnMut(&[u8]) -> PageReference,
     ) -> Result<TotalsTable, DamagedPage> {
-        self.sums.table.evict_accounts(create_page_reader(replica, self.decoder.get_log()), write_page)
+        self.find_table()?.evict_accounts(create_page_reader(replica, self.decoder.get_log()), write_page)
     }
 
     pub(super) fn relocate_pages(&mut self, relocate: &mut dyn FnMut(PageReference) -> PageReference) {
-        self.sums.table.relocate_pages(relocate);
+        self.sums.iter_mut().for_each(|sums| sums.table.relocate_pages(relocate));
     }
 
     /// `table` differs from the present one only in which totals are in memory.
     pub(super) fn set_evicted_table(&mut self, table: TotalsTable) {
-        self.sums.table = table;
+        self.sums.as_mut().expect("only a log with totals has accounts to evict").table = table;
     }
 }
 
@@ -393,7 +442,7 @@ impl Replica {
     /// Moves the followed log `id` out while `change` runs, so that it can read the other logs. No entry cites its own log.
     fn change_followed_log(&mut self, id: ChargerId, change: impl FnOnce(&mut FollowedLog, &Self, &Chain)) {
         let LogContent::Followed(followed) = &mut self.logs[id].content else { return };
-        let mut followed = std::mem::replace(followed, FollowedLog::new(id));
+        let mut followed = std::mem::replace(followed, FollowedLog::new_without_totals(id));
         let resident_count = followed.count_resident_accounts(self);
         change(&mut followed, self, self.logs[id].get_chain());
         let account_growth = followed.count_resident_accounts(self).saturating_sub(resident_count);
@@ -410,8 +459,8 @@ impl Replica {
     pub(super) fn scan_followed_log(&mut self, id: ChargerId) {
         let log = &self.logs[id];
         let LogContent::Followed(followed) = &log.content else { return };
-        let start = followed.sums.request_end.max(log.get_decoded());
-        if start < log.get_held() && log.get_chain().find_authorized_end(start) > start {
+        let start = followed.find_request_end();
+        if followed.has_totals() && start < log.get_held() && log.get_chain().find_authorized_end(start) > start {
             self.change_followed_log(id, FollowedLog::scan_requests);
         }
     }

@@ -28,7 +28,7 @@ impl Log {
     pub(super) fn new(id: ChargerId) -> Self {
         Self {
             entries: LogEntries::default(),
-            content: LogContent::Applied(LogAccounts::new(id)),
+            content: LogContent::Applied(LogAccounts::new(id).into()),
             votes: LogVotes::default(),
         }
     }

@@ -8,7 +8,7 @@ use super::decoder::Decoder;
 use super::{FollowedLog, LogAccounts, Notice, Notices};
 
 pub(crate) enum LogContent {
-    Applied(LogAccounts),
+    Applied(Box<LogAccounts>),
     /// In a followed or a certified valley.
     Followed(FollowedLog),
 }
@@ -16,16 +16,23 @@ pub(crate) enum LogContent {
 impl LogContent {
     /// `notices` are those of the entries in `state`.
     pub fn from_state(state: LogState, notices: Notices) -> Self {
-        Self::Applied(LogAccounts::from_state(state, notices))
+        Self::Applied(LogAccounts::from_state(state, notices).into())
     }
 
     /// Returns content of the same kind without any entry.
     pub fn create_empty(&self) -> Self {
         let id = self.get_prefix().get_log();
         match self {
-            Self::Applied(_) => Self::Applied(LogAccounts::new(id)),
-            Self::Followed(_) => Self::Followed(FollowedLog::new(id)),
+            Self::Applied(_) => Self::Applied(LogAccounts::new(id).into()),
+            Self::Followed(followed) if followed.has_totals() => Self::Followed(FollowedLog::new(id)),
+            Self::Followed(_) => Self::Followed(FollowedLog::new_without_totals(id)),
         }
+    }
+
+    /// Returns `false` for a [distant log](super::distant_logs).
+    #[inline]
+    pub fn has_totals(&self) -> bool {
+        !matches!(self, Self::Followed(followed) if !followed.has_totals())
     }
 
     /// See [`LogState::relocate_pages`].

@@ -99,6 +99,10 @@ impl LogEntries {
         self.length = self.chain.get_end();
     }
 
+    pub(super) fn drop_hashes(&mut self) {
+        self.chain.drop_hashes();
+    }
+
     /// Follows `chain`, which continues some of the archived blocks.
     pub(super) fn replace_chain(&mut self, chain: Chain) {
         self.archived.truncate(chain.get_run_start() / BLOCK_LENGTH);

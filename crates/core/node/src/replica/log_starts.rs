@@ -62,6 +62,7 @@ impl Replica {
         self.valley_states.discard_replay(id);
         self.mark_dirty(id);
         AccountEvictor::new(self).limit_account_growth(account_count);
+        self.schedule_conversion(id);
     }
 
     /// Begins again the promotions and the switches of branch in `valley` that have lacked its base.

@@ -17,6 +17,7 @@ mod ballot_editor;
 mod certified_heads;
 mod certified_transfers;
 mod decoder;
+mod distant_logs;
 mod followed_log;
 mod keyring;
 mod lanes;
@@ -314,9 +315,7 @@ impl Replica {
         match length {
             0 => Some(self.directory.compute_initial_hash(log)),
             _ if length <= held.entries.get_start_length() => held.entries.find_start_hash(length),
-            _ if length >= held.get_archived_length() && held.get_held() > 0 => {
-                held.get_chain().get_hash(length).copied()
-            }
+            _ if length >= held.get_archived_length() && held.get_held() > 0 => held.get_chain().compute_hash(length),
             _ if length < held.get_archived_length() => {
                 self.read_archived_block(log, length / BLOCK_LENGTH, |_, wire| wire.skip_to(length).ok()?.start_hash)
             }

@@ -23,7 +23,9 @@ impl Replica {
             let notices = self.logs[id].content.get_notices().list_all();
             let mut notices = Vec::from_iter(notices.filter_map(|notice| self.reclassify_notice(id, notice)));
             notices.sort_by_key(|notice| notice.sequence);
-            *self.logs[id].content.get_notices_mut() = notices.into();
+            if self.has_totals(id) {
+                *self.logs[id].content.get_notices_mut() = notices.into();
+            }
             if let LogContent::Applied(accounts) = &mut self.logs[id].content {
                 let mut lookahead = accounts.take_lookahead();
                 lookahead.clear_incoming_transfers();

@@ -3,7 +3,7 @@
 use cowbridge_ledger::Transfer;
 use cowbridge_protocol::{ChargerId, EntryId};
 
-use super::{LogContent, Notice, NoticeKind, Notices, ValleyState};
+use super::{Log, LogContent, Notice, NoticeKind, Notices, ValleyState};
 use crate::Replica;
 
 impl Replica {
@@ -24,7 +24,8 @@ impl Replica {
         if let Some(transfer) = self.certified_transfers.find_transfer(source) {
             return Some(transfer);
         }
-        let Some(log) = self.logs.get(source.log.to_index()).filter(|log| source.sequence < log.get_finalized()) else {
+        let is_readable = |log: &&Log| source.sequence < log.get_finalized() && log.content.has_totals();
+        let Some(log) = self.logs.get(source.log.to_index()).filter(is_readable) else {
             self.request_earlier_transfers(source);
             return None;
         };
@@ -37,8 +38,8 @@ impl Replica {
     pub(super) fn has_final_transfer_source(&self, source: EntryId, destination: ChargerId) -> bool {
         let get_length =
             if Some(destination) == self.own_log { Self::get_final_length } else { Self::get_processed_length };
-        let is_known =
-            source.sequence < get_length(self, source.log) || self.certified_transfers.find_transfer(source).is_some();
+        let is_known = source.sequence < self.limit_to_totals(source.log, get_length(self, source.log))
+            || self.certified_transfers.find_transfer(source).is_some();
         if !is_known {
             self.request_earlier_transfers(source);
         }
@@ -47,7 +48,7 @@ impl Replica {
 
     /// Returns the amount of the final transfer in the entry `source`, once the rows of that log count it.
     pub(super) fn read_counted_transfer_wh(&self, source: EntryId) -> Option<u32> {
-        let is_counted = source.sequence < self.get_processed_length(source.log);
+        let is_counted = source.sequence < self.limit_to_totals(source.log, self.get_processed_length(source.log));
         Some(is_counted.then(|| self.read_final_transfer(source))??.amount_wh)
     }
 

@@ -10,11 +10,12 @@ use cowbridge_protocol::{ChargerId, ValleyIndex};
 use serde::{Deserialize, Serialize};
 
 use super::decoder::DecodingLimit;
+use super::distant_logs::{DistantLogs, drop_totals};
 use super::{AccountEvictor, FollowedLog, LogContent, Replayer};
 use crate::Replica;
 
 /// A step replays entries without their authorizations, like one of an upload.
-const ENTRIES_PER_STEP: u32 = 2_048;
+pub(super) const ENTRIES_PER_STEP: u32 = 2_048;
 
 /// In ascending order of what the node holds.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -48,16 +49,18 @@ pub(super) struct ValleyStates {
     blocked_logs: Vec<ChargerId>,
     /// The replays of the logs that are being promoted. They are not stored.
     replays: BTreeMap<ChargerId, LogState>,
+    pub distant_logs: DistantLogs,
 }
 
 impl ValleyStates {
     /// Notes that the entries of log `id` have been replaced.
     pub fn discard_replay(&mut self, id: ChargerId) {
         self.replays.remove(&id);
+        self.distant_logs.replays.remove(&id);
     }
 }
 
-enum Conversion {
+pub(super) enum Conversion {
     Complete,
     Incomplete,
     Blocked,
@@ -104,22 +107,30 @@ impl Replica {
         targets.resize(targets.len().max(usize::from(valley) + 1), ValleyState::Applied);
         targets[usize::from(valley)] = target;
         for id in self.directory.get_valleys().get_valley(valley).logs.clone() {
-            let is_complete = self.is_converted(id)
-                || self.logs[id].get_decoded() == 0 && matches!(self.convert_log(id), Conversion::Complete);
-            if !is_complete && !self.valley_states.queue.contains(&id) {
-                self.valley_states.blocked_logs.retain(|&other| other != id);
-                self.valley_states.queue.push_back(id);
-            }
+            self.schedule_conversion(id);
+        }
+    }
+
+    pub(super) fn schedule_conversion(&mut self, id: ChargerId) {
+        let mut conversion = if self.is_converted(id) { Conversion::Complete } else { Conversion::Incomplete };
+        while matches!(conversion, Conversion::Incomplete) && self.logs[id].get_decoded() == 0 {
+            conversion = self.convert_log(id);
+        }
+        if !matches!(conversion, Conversion::Complete) && !self.valley_states.queue.contains(&id) {
+            self.valley_states.blocked_logs.retain(|&other| other != id);
+            self.valley_states.queue.push_back(id);
         }
     }
 
     fn is_converted(&self, id: ChargerId) -> bool {
         self.is_applied(id) == (self.get_log_target(id) == ValleyState::Applied)
+            && self.has_totals(id) == self.needs_totals(id)
     }
 
     /// Queues the conversions again that have waited for something.
     pub(crate) fn resume_conversions(&mut self) {
         self.valley_states.queue.extend(self.valley_states.blocked_logs.drain(..));
+        self.take_needed_logs().into_iter().for_each(|id| self.schedule_conversion(id));
     }
 
     /// See [`Node::run_conversion_step`](crate::Node::run_conversion_step).
@@ -135,10 +146,14 @@ impl Replica {
 
     fn convert_log(&mut self, id: ChargerId) -> Conversion {
         let resident_count = self.count_log_accounts(id);
-        let content = match self.is_applied(id) {
+        let content = match &self.logs[id].content {
             _ if self.is_converted(id) => return Conversion::Complete,
-            true => self.demote_log(id),
-            false => self.promote_log(id),
+            LogContent::Applied(_) => self.demote_log(id),
+            LogContent::Followed(followed) if !followed.has_totals() => self.restore_totals(id),
+            LogContent::Followed(followed) if !self.needs_totals(id) => {
+                drop_totals(followed, &mut self.certified_transfers)
+            }
+            LogContent::Followed(_) => self.promote_log(id),
         };
         content.map_or_else(
             |conversion| conversion,
@@ -147,7 +162,7 @@ impl Replica {
                 self.mark_dirty(id);
                 let account_growth = self.count_log_accounts(id).saturating_sub(resident_count);
                 AccountEvictor::new(self).limit_account_growth(account_growth);
-                Conversion::Complete
+                if self.is_converted(id) { Conversion::Complete } else { Conversion::Incomplete }
             },
         )
     }

@@ -212,7 +212,9 @@ impl Store {
     pub(super) fn replay_segments(&mut self, segments: Vec<Segment>, replica: &mut Replica) {
         for segment in segments {
             if replica.continues_chain(&segment) {
+                let id = segment.get_log();
                 replica.extend_chain(segment);
+                replica.drop_distant_hashes(id);
             } else if segment.get_start() > replica.get_held_length(segment.get_log()) {
                 self.detached_segments.insert(segment);
             } else if replica.get_hash(segment.get_log(), segment.get_end()) == Some(segment.get_head().value.hash) {

@@ -174,7 +174,7 @@ impl Store {
 
     /// Returns the secure directory, and the names of its registers.
     #[cfg(feature = "tamper")]
-    pub fn expose_secure_disk(&self) -> (&dyn Disk, [&str; 6]) {
+    pub fn expose_secure_disk(&self) -> (&dyn Disk, [&str; 7]) {
         (
             &*self.secure_disk,
             [
@@ -183,7 +183,8 @@ impl Store {
                 guard_files::OWN_GUARD_FILE,
                 VoteGuard::FILE,
                 crate::replica::KeyGuard::FILE,
-                crate::checkpoints::CERTIFICATE_GUARD_FILE,
+                crate::checkpoints::CERTIFICATE_GUARD_FILES[0],
+                crate::checkpoints::CERTIFICATE_GUARD_FILES[1],
             ],
         )
     }

@@ -66,7 +66,7 @@ type StoredAccounts<'a> = (Cow<'a, LogState>, Cow<'a, Notices>);
 
 #[derive(Deserialize, Serialize)]
 enum StoredContent<'a> {
-    Applied(StoredAccounts<'a>),
+    Applied(Box<StoredAccounts<'a>>),
     Followed(Cow<'a, FollowedLog>),
 }
 
@@ -74,7 +74,7 @@ impl<'a> StoredContent<'a> {
     fn new(content: &'a LogContent) -> Self {
         match content {
             LogContent::Applied(accounts) => {
-                Self::Applied((Cow::Borrowed(accounts.get_state()), Cow::Borrowed(accounts.get_notices())))
+                Self::Applied((Cow::Borrowed(accounts.get_state()), Cow::Borrowed(accounts.get_notices())).into())
             }
             LogContent::Followed(followed) => Self::Followed(Cow::Borrowed(followed)),
         }
@@ -83,14 +83,14 @@ impl<'a> StoredContent<'a> {
     /// Version 3 has no followed log, so a restart replays that from its first entry.
     fn into_accounts(self) -> StoredAccounts<'a> {
         match self {
-            Self::Applied(accounts) => accounts,
+            Self::Applied(accounts) => *accounts,
             Self::Followed(followed) => (Cow::Owned(LogState::new(followed.get_decoder().get_log())), Cow::default()),
         }
     }
 
     fn into_content(self) -> LogContent {
         match self {
-            Self::Applied((state, notices)) => LogContent::from_state(state.into_owned(), notices.into_owned()),
+            Self::Applied(accounts) => LogContent::from_state(accounts.0.into_owned(), accounts.1.into_owned()),
             Self::Followed(followed) => LogContent::Followed(followed.into_owned()),
         }
     }
@@ -201,7 +201,7 @@ impl SnapshotCodec {
         }
         let LogGroup(logs) =
             decode_frame_payload::<LogGroup<StoredAccounts>, LogGroupV1>(SNAPSHOT_FILE, self.version, &payload)?;
-        Ok(logs.into_iter().map(|log| (None, log.map_content(StoredContent::Applied))).collect())
+        Ok(logs.into_iter().map(|log| (None, log.map_content(|it| StoredContent::Applied(it.into())))).collect())
     }
 }
 
@@ -264,6 +264,7 @@ impl Store {
                     .map_err(|_| report_corruption())?
                     .into_iter()
                     .for_each(|segment| replica.extend_chain(segment));
+                replica.drop_distant_hashes(ChargerId::from_index(id));
             }
         }
         Ok(Some(codec.version))

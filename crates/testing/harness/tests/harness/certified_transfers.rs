@@ -1,15 +1,15 @@
 //! Transfers and requests from a valley of which their destination has only certificates.
 
-use cowbridge_harness::{Branch, Cooperative, OPENING_WH, ROUND_S};
+use cowbridge_harness::{Branch, Cooperative, OPENING_WH, ROUND_S, ScriptedPhone};
 use cowbridge_ledger::Citations;
 use cowbridge_node::{Node, NoticeKind, SNAPSHOT_INTERVAL_ROUNDS, ValleyState};
 use cowbridge_phone::Phone;
 use cowbridge_protocol::{
-    ChargerId, Checkpoint, DriverId, EntryId, IncomingTransfer, Operation, TransferList, TransferOrder,
+    ChargerId, Checkpoint, DriverId, EntryId, IncomingTransfer, Operation, Scope, TransferList, TransferOrder,
     decode_listed_items,
 };
 use cowbridge_storage::{Disk, MemoryDisk};
-use cowbridge_sync::{Refusal, TransferUpdate};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Refusal, StatementPosition, Summary, TransferUpdate};
 
 use crate::certificates::{DISTANT, FOUNDING, ORIGIN, create_cooperative, list_chargers};
 use crate::successor_logs::abandon_logs;
@@ -117,6 +117,108 @@ fn certified_transfer_is_spent_once_and_its_validators_agree_in_any_state() {
     assert_eq!(cooperative.machines[DISTANT].get_node().get_replica().get_final_length(ORIGIN), 3);
     assert_eq!([DRIVER, DriverId(1)].map(|driver| drain_escrow(&mut cooperative, driver)), [0, 0]);
     assert!(cooperative.machines.iter().all(|machine| machine.get_node().get_evidence().is_empty()));
+}
+
+/// Lets `charger` hold valley 0 as distant, until its next start.
+fn force_distant(cooperative: &mut Cooperative, charger: ChargerId) {
+    force_certified(cooperative, charger);
+    get_node(cooperative, charger).set_max_near_log_count(0);
+    let time = cooperative.time;
+    get_node(cooperative, charger).commit(time).unwrap();
+}
+
+/// Gives `charger` the certificate and the entries of `branch`, and no list.
+fn deliver_entries(cooperative: &mut Cooperative, charger: ChargerId, branch: &Branch) {
+    let claims = [(ORIGIN, branch.get_claim(branch.get_length()))];
+    let draft = FOUNDING.draft_certificate(Default::default(), ChargerId(0), &claims);
+    let (time, node) = (cooperative.time, cooperative.machines[charger].charger.get_node_mut());
+    node.receive_certificate(FOUNDING.sign_certificate(&draft, ChargerId::range(0..4)), time).unwrap();
+    node.receive_segments(&branch.encode()).unwrap();
+    node.commit(time).unwrap();
+    assert_eq!(node.get_replica().get_final_claim(ORIGIN), Some(claims[0].1));
+}
+
+fn has_totals(cooperative: &Cooperative, charger: ChargerId) -> bool {
+    cooperative.machines[charger].get_node().get_replica().has_totals(ORIGIN)
+}
+
+#[test]
+fn transfers_of_a_log_without_totals_are_spent_once_by_a_list_or_by_a_replay() {
+    for has_list in [true, false] {
+        let (mut cooperative, mut branch) = (create_isolated_cooperative(), Branch::new(&FOUNDING, ORIGIN));
+        ChargerId::range(9..13).for_each(|charger| force_distant(&mut cooperative, charger));
+        branch.append_transfer(DRIVER, DISTANT, 7_000);
+        for _ in 0..3 {
+            branch.append_filler(50, 0);
+            ChargerId::range(9..13).for_each(|charger| deliver_entries(&mut cooperative, charger, &branch));
+        }
+        let replica = cooperative.machines[DISTANT].get_node().get_replica();
+        assert_eq!((replica.has_totals(ORIGIN), replica.count_resident_accounts()), (false, 0));
+        assert!((1..=151).all(|length| replica.get_hash(ORIGIN, length) == Some(branch.get_claim(length).hash)));
+        if has_list {
+            certify_branch(&mut cooperative, &branch);
+            deliver_list(&mut cooperative, DISTANT);
+        } else {
+            get_node(&mut cooperative, DISTANT).force_valley_state("valley-0", Some(ValleyState::Followed));
+            gossip_in_valley_1(&mut cooperative);
+        }
+        assert_eq!(has_totals(&cooperative, DISTANT), !has_list);
+        assert_eq!(drain_escrow(&mut cooperative, DRIVER), OPENING_WH + 7_000, "has_list={has_list}");
+        // The validators have no list, so they replay the source.
+        gossip_in_valley_1(&mut cooperative);
+        for validator in ChargerId::range(9..13) {
+            assert_eq!(cooperative.machines[validator].list_final_payments(DISTANT).len(), 1, "has_list={has_list}");
+        }
+        get_node(&mut cooperative, DISTANT).force_valley_state("valley-0", Some(ValleyState::Applied));
+        gossip_in_valley_1(&mut cooperative);
+        assert_eq!(cooperative.machines[DISTANT].get_node().get_replica().get_applied_length(ORIGIN), 151);
+        assert_eq!(drain_escrow(&mut cooperative, DRIVER), 0);
+        assert!(cooperative.machines.iter().all(|machine| machine.get_node().get_evidence().is_empty()));
+    }
+}
+
+#[test]
+fn log_keeps_its_totals_until_its_transfer_to_the_charger_is_taken_in() {
+    let (mut cooperative, mut branch) = (create_isolated_cooperative(), Branch::new(&FOUNDING, ORIGIN));
+    branch.append_transfer(DRIVER, DISTANT, 7_000);
+    deliver_entries(&mut cooperative, DISTANT, &branch);
+    force_distant(&mut cooperative, DISTANT);
+    assert!(has_totals(&cooperative, DISTANT));
+    assert_eq!(drain_escrow(&mut cooperative, DRIVER), OPENING_WH + 7_000);
+    gossip_in_valley_1(&mut cooperative);
+    assert!(!has_totals(&cooperative, DISTANT));
+}
+
+#[test]
+fn request_for_secondary_statements_makes_a_charger_apply_no_valley_beyond_the_nearest() {
+    for (max_near_log_count, expected) in [(13, ValleyState::Applied), (12, ValleyState::Certified)] {
+        let mut cooperative = create_isolated_cooperative();
+        get_node(&mut cooperative, DISTANT).set_max_near_log_count(max_near_log_count);
+        let charger = &mut cooperative.machines[DISTANT].charger;
+        let mut phone = ScriptedPhone::connect(&FOUNDING, charger, DEFAULT_WINDOW_BYTES, 0).unwrap();
+        let statements = vec![StatementPosition { signer: DISTANT, scope: Scope::Secondary, ..Default::default() }];
+        let answers = phone.exchange(charger, &[Message::Begin { accused: Vec::new(), receipts: Vec::new() }]).unwrap();
+        let find_summary = |message| if let Message::Summary(wire) = message { Some(wire) } else { None };
+        let reference = Summary::decode(*answers.into_iter().find_map(find_summary).unwrap(), None).unwrap();
+        let summary = Summary { statements, ..Summary::default() };
+        phone.exchange(charger, &[Message::Summary(summary.encode(Some(&reference)))]).unwrap();
+        phone.disconnect(charger);
+        let node = get_node(&mut cooperative, DISTANT);
+        node.commit(0).unwrap();
+        assert!(node.get_statements().is_requested(DISTANT, Scope::Secondary));
+        assert_eq!(node.get_replica().get_log_state(ORIGIN), expected);
+    }
+}
+
+#[test]
+fn receipt_from_a_log_without_totals_convicts_nobody() {
+    let mut cooperative = create_isolated_cooperative();
+    force_distant(&mut cooperative, DISTANT);
+    let receipt = cooperative.buy_energy(DRIVER, ORIGIN, 1_000).unwrap();
+    cooperative.certify_among(&list_chargers(0..13));
+    let node = cooperative.machines[DISTANT].get_node();
+    assert!(node.get_replica().get_final_length(ORIGIN) > receipt.terms.sequence && !has_totals(&cooperative, DISTANT));
+    assert!(!node.is_receipt_false(&receipt.terms));
 }
 
 #[test]

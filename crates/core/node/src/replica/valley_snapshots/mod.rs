@@ -155,6 +155,7 @@ impl Replica {
     /// Requests the snapshot of a certified valley, if it covers the entry at `sequence` of `log` and the node lacks
     /// that. A transfer list has only the latest transfers.
     pub(super) fn request_earlier_transfers(&self, EntryId { log, sequence }: EntryId) {
+        self.request_totals(EntryId { log, sequence });
         let valley = self.directory.get_valleys().find_valley(log);
         let catalog = valley
             .filter(|&it| self.get_valley_target(it) == ValleyState::Certified)
