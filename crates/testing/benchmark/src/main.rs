@@ -4,6 +4,7 @@
 mod app_fixture;
 mod clocks;
 mod contact;
+mod distant;
 mod guests;
 mod origin;
 mod recovery;
@@ -35,6 +36,7 @@ use crate::contact::{SESSION_WH, Sample, measure_contact};
 use crate::origin::DAY_S;
 use crate::roofline::UnitCosts;
 use crate::service::Service;
+use crate::validators::LOG_COUNT;
 use crate::worker::{Request, Worker};
 use crate::world::{HOUR_S, VISITOR_COUNT, World};
 
@@ -51,9 +53,12 @@ const CONCURRENT_PHONE_COUNT: usize = 8;
 /// Phones arrive within this time of each other, so that payments coincide with the other phones' syncs.
 const ARRIVAL_SPREAD_MS: u64 = 500;
 
-/// Measures one charger of a synthetic cooperative of 1,800 chargers and 40,000 drivers.
+/// Measures one charger of a synthetic cooperative.
 #[derive(Parser)]
 struct Arguments {
+    /// A multiple of 1,800. Each 1,800 chargers have 40,000 drivers.
+    #[arg(long, default_value_t = LOG_COUNT, value_parser = clap::value_parser!(u32).range(1..=180_000))]
+    chargers: u32,
     /// Days of final history to import first, without authorizations.
     #[arg(long, default_value_t = 4)]
     history_days: i64,
@@ -106,6 +111,11 @@ fn main() -> Result<()> {
     if let Some(config_path) = &arguments.worker {
         return worker::serve_requests(config_path);
     }
+    ensure!(
+        arguments.chargers.is_multiple_of(LOG_COUNT),
+        "chargers={} is no multiple of {LOG_COUNT}",
+        arguments.chargers
+    );
     let directory = tempfile::tempdir()?;
     let start_time = get_unix_time() - (arguments.history_days + i64::from(arguments.days) + 2) * DAY_S;
     let costs = UnitCosts::measure_primitives(directory.path())?;
@@ -119,7 +129,7 @@ fn main() -> Result<()> {
         costs.link_byte_s * 1e9,
         costs.fsync_s * 1e6,
     );
-    let mut world = World::new(start_time, arguments.history_days * DAY_S, arguments.voter);
+    let mut world = World::new(start_time, arguments.history_days * DAY_S, arguments.voter, arguments.chargers);
     if arguments.recovery {
         world.add_transfers();
     }
@@ -167,7 +177,13 @@ impl Benchmark {
         thread::scope(|scope| {
             scope.spawn(move || (0..day_count).all(|_| sender.send(world.generate_history_day()).is_ok()));
             let mut days = receiver.into_iter().progress_count(day_count);
-            days.try_for_each(|(time, messages)| worker.send_request(time, Request::Import(messages)).map(drop))
+            days.try_for_each(|(time, messages, distant_updates)| {
+                for updates in distant_updates {
+                    worker.send_request(time, Request::Deliver(updates))?;
+                    worker.send_request(time, Request::Commit)?;
+                }
+                worker.send_request(time, Request::Import(messages)).map(drop)
+            })
         })?;
         let inspection = worker.inspect_charger()?;
         self.world.note_delivery(&inspection.held_lengths, inspection.record_count);
@@ -216,9 +232,11 @@ impl Benchmark {
     fn measure_typical_contacts(&mut self, worker: &mut Worker) -> Result<()> {
         let open_phone = |(index, disk)| self.world.open_phone(disk, index == 0);
         let mut phones = self.phone_disks.iter().enumerate().map(open_phone).collect::<Result<Vec<_>>>()?;
-        let (mut samples, mut phone_samples) = (Vec::new(), Vec::new());
+        let (mut samples, mut phone_samples, mut distant_cpu_time) = (Vec::new(), Vec::new(), Duration::ZERO);
         for index in (0..self.arguments.days * self.arguments.daily_contacts).progress() {
             self.world.advance_time(DAY_S / i64::from(self.arguments.daily_contacts));
+            let request = Request::Deliver(self.world.collect_distant_updates());
+            distant_cpu_time += worker.send_request(self.world.get_time(), request)?.cpu_time;
             let phone = &mut phones[(index % VISITOR_COUNT) as usize];
             self.world.load_phone(phone, &self.world.collect_updates(index, PART_COUNT))?;
             let sample = measure_contact(&mut self.world, phone, worker)?;
@@ -227,7 +245,12 @@ impl Benchmark {
         }
         self.print_contacts("typical", &samples, &phone_samples);
         let contact_s = compute_mean(&samples, |sample| sample.charger_cpu_time.as_secs_f64());
-        println!("day: charger_cpu_s={:.2}", contact_s * f64::from(self.arguments.daily_contacts));
+        let distant_s = distant_cpu_time.as_secs_f64() / f64::from(self.arguments.days);
+        println!(
+            "day: charger_cpu_s={:.2} (receiving distant valleys {distant_s:.2}) peak_memory_mb={:.0}",
+            contact_s * f64::from(self.arguments.daily_contacts) + distant_s,
+            worker.process.read_peak_memory_mb()?,
+        );
         let inspection = worker.inspect_charger()?;
         let held_entry_count: u64 = inspection.held_lengths.iter().copied().map(u64::from).sum();
         println!(

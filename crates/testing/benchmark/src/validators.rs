@@ -13,8 +13,8 @@ pub const LOGS_PER_VALLEY: u32 = LOG_COUNT / VALLEY_COUNT;
 const SIGNERS_PER_VALLEY: u32 = 13;
 /// No signer is replaced.
 pub const MAX_REPLACEMENT_COUNT: u32 = (LOGS_PER_VALLEY - SIGNERS_PER_VALLEY - 1) * VALLEY_COUNT;
-const MEMBER_COUNT: u32 = 69;
-const THRESHOLD: u32 = 43;
+pub const MEMBER_COUNT: u32 = 69;
+pub const THRESHOLD: u32 = 43;
 /// The valleys form a ring, and a set draws its members from this many neighbours.
 const VALLEYS_PER_SET: u32 = 10;
 
@@ -49,10 +49,9 @@ impl Validators {
         }
     }
 
-    /// Returns each valley's name and rule.
-    pub fn list_echo_rules(&self) -> Vec<(String, EchoRule)> {
-        let build_rule = |set| EchoRule::with_full_tolerance(set).expect("THRESHOLD of MEMBER_COUNT admits a rule");
-        self.0.iter().enumerate().map(|(valley, set)| (format!("V{valley}"), build_rule(set))).collect()
+    /// Returns each valley's name and set.
+    pub fn list_quorum_sets(&self) -> impl Iterator<Item = (String, QuorumSet)> {
+        self.0.iter().enumerate().map(|(valley, set)| (format!("V{valley}"), set.clone()))
     }
 
     pub fn list_signers(&self) -> BTreeSet<ChargerId> {
@@ -71,15 +70,19 @@ impl Validators {
         };
         self.0.iter().zip((0..VALLEY_COUNT).map(list_logs)).filter(move |(set, _)| set.validators.contains(&signer))
     }
+}
 
-    /// Returns the tables of a charger's configuration.
-    pub fn format_toml(&self) -> String {
-        let format_table = |(name, set): (String, &QuorumSet)| {
-            let names = Vec::from_iter(set.validators.iter().map(|&id| Founding::describe_charger(id).name));
-            format!("[{name}]\nthreshold = {THRESHOLD}\nvalidators = {names:?}\n")
-        };
-        let valley_tables =
-            self.0.iter().enumerate().map(|(valley, set)| (format!("valley_quorum_sets.V{valley}"), set));
-        [("quorum_set".to_owned(), &self.0[0])].into_iter().chain(valley_tables).map(format_table).collect()
-    }
+pub fn build_echo_rules(sets: &[(String, QuorumSet)]) -> Vec<(String, EchoRule)> {
+    let build_rule = |set| EchoRule::with_full_tolerance(set).expect("THRESHOLD of MEMBER_COUNT admits a rule");
+    sets.iter().map(|(valley, set)| (valley.clone(), build_rule(set))).collect()
+}
+
+/// Returns the tables of a charger's configuration. The first of `sets` is its default one too.
+pub fn format_quorum_tables(sets: &[(String, QuorumSet)]) -> String {
+    let format_table = |(name, set): (String, &QuorumSet)| {
+        let names = Vec::from_iter(set.validators.iter().map(|id| format!("charger-{id}")));
+        format!("[{name}]\nthreshold = {THRESHOLD}\nvalidators = {names:?}\n")
+    };
+    let valley_tables = sets.iter().map(|(valley, set)| (format!("valley_quorum_sets.{valley}"), set));
+    [("quorum_set".to_owned(), &sets[0].1)].into_iter().chain(valley_tables).map(format_table).collect()
 }

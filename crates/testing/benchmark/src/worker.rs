@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::clocks::{read_cpu_time, read_wall_time};
+use crate::distant::DistantUpdates;
 use crate::snapshots::{SnapshotSigner, measure_snapshots};
 
 /// As the TCP transport reads.
@@ -25,6 +26,9 @@ const STEP_BYTES: usize = 32 * 1_024;
 #[derive(Deserialize, Serialize)]
 pub enum Request {
     Import(Vec<Message>),
+    /// Like a phone's upload, without the link. The next commit draws the conclusions.
+    Deliver(DistantUpdates),
+    Commit,
     /// Closes the open sessions, and starts a contact.
     Connect,
     Receive(#[serde(with = "serde_bytes")] Vec<u8>),
@@ -86,6 +90,12 @@ pub fn serve_requests(config_path: &Path) -> Result<()> {
                 peak_data_bytes = peak_data_bytes.max(import_messages(charger.get_node_mut(), messages, time)?);
                 signer.sign_if_due(charger.get_node_mut(), time)?;
             }
+            Request::Deliver(DistantUpdates { certificates, messages }) => {
+                let node = charger.get_node_mut();
+                certificates.into_iter().try_for_each(|certificate| node.receive_certificate(certificate, time))?;
+                receive_messages(node, messages, time)?;
+            }
+            Request::Commit => _ = import_messages(charger.get_node_mut(), Vec::new(), time)?,
             Request::Connect => {
                 for session in Vec::from_iter(charger.list_open_sessions().copied()) {
                     charger.close_session(session.sequence, session.paid_wh, time)?;
@@ -119,8 +129,7 @@ fn run_until_idle(charger: &mut Charger, time: i64) -> Result<Duration> {
     Ok(longest_step)
 }
 
-/// Returns the greatest size of the data directory.
-fn import_messages(node: &mut Node, messages: Vec<Message>, time: i64) -> Result<u64> {
+fn receive_messages(node: &mut Node, messages: Vec<Message>, time: i64) -> Result<()> {
     for message in messages {
         match message {
             Message::Records(records) => ensure!(node.receive_records(records, time)? == 0, "a record run is invalid"),
@@ -129,6 +138,12 @@ fn import_messages(node: &mut Node, messages: Vec<Message>, time: i64) -> Result
             _ => unreachable!("history consists of records, statements and segments"),
         }
     }
+    Ok(())
+}
+
+/// Returns the greatest size of the data directory.
+fn import_messages(node: &mut Node, messages: Vec<Message>, time: i64) -> Result<u64> {
+    receive_messages(node, messages, time)?;
     // In steps, as after a contact. A compaction in one step would raise the peak memory.
     node.defer_compaction();
     node.commit(time)?;

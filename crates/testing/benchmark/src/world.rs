@@ -1,12 +1,13 @@
 //! Everything outside the measured charger: the other logs, the office's grants and the validators' statements.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
 use cowbridge_harness::{Founding, ScriptedCharger, derive_key};
-use cowbridge_node::{Network, provision_identity};
+use cowbridge_node::{Identity, Network, provision_identity};
 use cowbridge_office::create_genesis;
 use cowbridge_phone::{Phone, PlugIn, Region};
 use cowbridge_protocol::codec::encode;
@@ -23,9 +24,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
+use crate::distant::{DistantRegions, DistantUpdates};
 use crate::guests::{YEAR_S, build_allowance};
 use crate::origin::{DAY_S, DRIVER_COUNT, Origin, add_transfer, compute_total_wh, count_grants};
-use crate::validators::{LOG_COUNT, LOGS_PER_VALLEY, MAX_REPLACEMENT_COUNT, Validators, find_site};
+use crate::validators::{
+    LOG_COUNT, LOGS_PER_VALLEY, MAX_REPLACEMENT_COUNT, Validators, build_echo_rules, find_site, format_quorum_tables,
+};
 
 pub const HOUR_S: i64 = 3_600;
 pub const MEASURED_CHARGER: ChargerId = ChargerId(0);
@@ -50,6 +54,7 @@ pub struct World {
     genesis: GenesisFile,
     validators: Validators,
     origins: Vec<Origin>,
+    distant_regions: DistantRegions,
     history_s: i64,
     pub elapsed_s: i64,
     /// The tips of all logs by `elapsed_s`.
@@ -59,20 +64,58 @@ pub struct World {
     delivered_grant_count: u64,
 }
 
+/// Returns the daily sessions and the drivers of each founding charger but the measured one.
+pub fn draw_sites() -> Vec<(f64, impl Iterator<Item = DriverId> + Clone)> {
+    // Log-normal rates, with which the busiest tenth of the chargers has about 40% of the sessions.
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut draw_weight = || ((0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0).exp();
+    let weights = Vec::from_iter((1..LOG_COUNT).map(|_| draw_weight()));
+    let (weight_sum, mut account_end) = (weights.iter().sum::<f64>(), 0);
+    Vec::from_iter(weights.iter().map(|weight| {
+        let (share, account_start) = (weight / weight_sum, account_end);
+        account_end += (share * ACCOUNTS_PER_DRIVER * f64::from(DRIVER_COUNT)).ceil() as u32;
+        let drivers = (account_start..account_end).map(|index| DriverId(index % DRIVER_COUNT));
+        (share * DAILY_SESSION_COUNT, drivers)
+    }))
+}
+
+/// Returns the runs of the records `numbers`, which begin a chain, for a receiver that has `delivered`.
+pub fn pack_chain(
+    numbers: Range<u64>,
+    build_record: impl Fn(u64) -> RecordContent,
+    office: &Identity,
+    delivered: &RecordSet,
+) -> Vec<RecordRun> {
+    let mut records = Vec::new();
+    for number in numbers.clone() {
+        records.push(build_record(number).link_to(records.last(), &office.network));
+    }
+    let sign_record = |number: u64| {
+        let record = records[(number - numbers.start) as usize].clone();
+        Some(Arc::new(Record::sign(record, &office.network, &office.secret_key)))
+    };
+    pack_records(numbers.clone(), sign_record, delivered, usize::MAX)
+}
+
+/// Returns the undelivered entries of `origins`, with the authorizations from `authorized_start` on.
+pub fn encode_segments<'a>(origins: impl Iterator<Item = &'a Origin>, authorized_start: u32) -> Vec<Message> {
+    let (mut messages, mut writer) = (Vec::new(), SegmentWriter::default());
+    for origin in origins {
+        for segment in origin.list_undelivered() {
+            writer.write(segment, origin.delivered_length, authorized_start, true);
+            if writer.count_bytes() >= MESSAGE_BYTES {
+                messages.push(Message::Segments(writer.take_bytes()));
+            }
+        }
+    }
+    messages.push(Message::Segments(writer.take_bytes()));
+    messages
+}
+
 impl World {
     /// The measured charger is a validator if `is_voter`.
-    pub fn new(start_time: i64, history_s: i64, is_voter: bool) -> Self {
-        // Log-normal rates, with which the busiest tenth of the chargers has about 40% of the sessions.
-        let mut random = ChaCha8Rng::seed_from_u64(1);
-        let mut draw_weight = || ((0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0).exp();
-        let weights = Vec::from_iter((1..LOG_COUNT).map(|_| draw_weight()));
-        let (weight_sum, mut account_end) = (weights.iter().sum::<f64>(), 0);
-        let sites = Vec::from_iter(weights.iter().map(|weight| {
-            let (share, account_start) = (weight / weight_sum, account_end);
-            account_end += (share * ACCOUNTS_PER_DRIVER * f64::from(DRIVER_COUNT)).ceil() as u32;
-            let drivers = (account_start..account_end).map(|index| DriverId(index % DRIVER_COUNT));
-            (share * DAILY_SESSION_COUNT, drivers)
-        }));
+    pub fn new(start_time: i64, history_s: i64, is_voter: bool, charger_count: u32) -> Self {
+        let sites = draw_sites();
         let log_count = LOG_COUNT + ((history_s / REPLACEMENT_INTERVAL_S) as u32).min(MAX_REPLACEMENT_COUNT);
         let get_start_s = |log: ChargerId| i64::from((log.0 + 1).saturating_sub(LOG_COUNT)) * REPLACEMENT_INTERVAL_S;
         let origins = Vec::from_iter(ChargerId::range(1..log_count).map(|log| {
@@ -100,12 +143,16 @@ impl World {
         for (driver, opening) in origins.par_iter().flat_map_iter(Origin::list_openings).collect::<Vec<_>>() {
             openings.0[driver].openings.push(opening);
         }
-        let chargers = ChargerId::range(0..log_count).map(Validators::describe_charger).collect();
+        let mut chargers = ChargerId::range(0..log_count).map(Validators::describe_charger).collect();
+        let distant_regions = DistantRegions::new(charger_count / LOG_COUNT - 1, ChargerId(log_count));
+        distant_regions.extend_roster(&mut chargers);
+        openings.0.extend_from_slice(distant_regions.list_members());
         let (genesis, office_identity) = create_genesis(derive_key("office", 0), start_time, chargers, &openings);
         let cache = Arc::<SharedCache>::default();
         let (validators, mut uncached_directory) = (Validators::new(is_voter), Directory::new(genesis.roster.clone()));
         let (network, office_key) = (&office_identity.network, &office_identity.secret_key);
-        let enrolments = Record::sign_founding_records(network, office_key, &validators.list_echo_rules());
+        let sets = Vec::from_iter(validators.list_quorum_sets().chain(distant_regions.list_quorum_sets()));
+        let enrolments = Record::sign_founding_records(network, office_key, &build_echo_rules(&sets));
         enrolments.iter().for_each(|record| _ = uncached_directory.apply_record(record));
         let directory = uncached_directory.clone().with_cache(cache.clone());
         let region = Region::new(directory.clone());
@@ -116,6 +163,7 @@ impl World {
             genesis: GenesisFile { genesis, enrolments },
             validators,
             origins,
+            distant_regions,
             history_s,
             elapsed_s: 0,
             past_claims: BTreeMap::from([(0, vec![None; log_count as usize])]),
@@ -145,10 +193,13 @@ impl World {
         self.genesis.write(&directory.join("genesis"))?;
         let identity = self.founding.derive_identity(MEASURED_CHARGER);
         provision_identity(&mut FileDisk::open(&directory.join("secure"))?, &identity)?;
+        let sets = Vec::from_iter(self.validators.list_quorum_sets().chain(self.distant_regions.list_quorum_sets()));
+        let format_state = |(valley, _)| format!("{valley} = 'certified'\n");
         let config = format!(
             "genesis = 'genesis'\ndata_directory = 'data'\nsecure_directory = 'secure'\nlisten = '127.0.0.1:0'\n\
-             meter = 'full'\nsession_duration_s = 1\n{}",
-            self.validators.format_toml()
+             meter = 'full'\nsession_duration_s = 1\n{}[valley_states]\n{}",
+            format_quorum_tables(&sets),
+            String::from_iter(self.distant_regions.list_quorum_sets().map(format_state)),
         );
         let path = directory.join("charger.toml");
         std::fs::write(&path, config)?;
@@ -194,12 +245,19 @@ impl World {
     }
 
     /// Advances the time by a day of history. Returns the time and that day's updates, which then count as delivered.
-    pub fn generate_history_day(&mut self) -> (i64, Vec<Message>) {
+    /// Those of the distant valleys are by the hour.
+    pub fn generate_history_day(&mut self) -> (i64, Vec<Message>, Vec<DistantUpdates>) {
         self.advance_time(DAY_S);
         let messages = self.collect_updates(0, 1);
         self.origins.iter_mut().for_each(|origin| origin.delivered_length = origin.get_length());
         self.delivered_grant_count = count_grants(self.elapsed_s).into();
-        (self.get_time(), messages)
+        let times = (0..24).rev().map(|hour_count| self.elapsed_s - hour_count * HOUR_S);
+        let distant_updates =
+            times.map(|time| self.distant_regions.collect_updates(&self.founding, &self.uncached_directory, time));
+        let distant_updates = distant_updates
+            .filter(|updates| !updates.messages.is_empty() || !updates.certificates.is_empty())
+            .collect();
+        (self.get_time(), messages, distant_updates)
     }
 
     pub fn count_undelivered_entries(&self) -> u32 {
@@ -231,17 +289,10 @@ impl World {
 
     /// Returns the runs of the grants that the measured charger lacks in the chain that begins at `first_number`.
     fn pack_grants(&self, first_number: u64) -> Vec<RecordRun> {
-        let (office, mut grants) = (&self.founding.office_identity, Vec::new());
         let end_number = u64::from(count_grants(self.elapsed_s)).min(first_number + RECORD_CHAIN_LENGTH);
-        for number in first_number..end_number {
-            grants.push(self.build_grant(number as u32).link_to(grants.last(), &office.network));
-        }
-        let sign_grant = |number: u64| {
-            let grant = grants[(number - first_number) as usize].clone();
-            Some(Arc::new(Record::sign(grant, &office.network, &office.secret_key)))
-        };
         let delivered = RecordSet::from_iter(Some(0..self.delivered_grant_count).filter(|range| !range.is_empty()));
-        pack_records(first_number..end_number, sign_grant, &delivered, usize::MAX)
+        let build_grant = |number| self.build_grant(number as u32);
+        pack_chain(first_number..end_number, build_grant, &self.founding.office_identity, &delivered)
     }
 
     /// Echoes trail an entry's arrival at the measured charger by 12 to 33 h. Votes trail them by 18 h, and accepts by 24.
@@ -287,17 +338,13 @@ impl World {
         let signers = Vec::from_iter(self.list_signers().filter(|&signer| is_selected(signer.0)));
         messages.par_extend(signers.into_par_iter().map(|signer| Message::Statement(self.sign_statement(signer))));
         let authorized_start = if self.elapsed_s <= self.history_s { u32::MAX } else { 0 };
-        let mut writer = SegmentWriter::default();
-        for origin in self.origins.iter().filter(|origin| is_selected(origin.log.0 / LOGS_PER_VALLEY)) {
-            for segment in origin.list_undelivered() {
-                writer.write(segment, origin.delivered_length, authorized_start, true);
-                if writer.count_bytes() >= MESSAGE_BYTES {
-                    messages.push(Message::Segments(writer.take_bytes()));
-                }
-            }
-        }
-        messages.push(Message::Segments(writer.take_bytes()));
+        let origins = self.origins.iter().filter(|origin| is_selected(origin.log.0 / LOGS_PER_VALLEY));
+        messages.extend(encode_segments(origins, authorized_start));
         messages
+    }
+
+    pub fn collect_distant_updates(&mut self) -> DistantUpdates {
+        self.distant_regions.collect_updates(&self.founding, &self.uncached_directory, self.elapsed_s)
     }
 
     /// Gives `updates` to a phone in a contact with a scripted charger.
