@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, MAX_CHARGER_COUNT, Proof, Scope, Statement, prefetch_value};
+use cowbridge_protocol::{ChargerId, MAX_CHARGER_COUNT, Proof, Scope, Side, Statement, prefetch_value};
 use serde::{Deserialize, Serialize};
 
 use crate::Salt;
@@ -32,6 +32,8 @@ const MIN_OVERSIZE_BYTES: usize = 4 * 1_024;
 const GUARANTEED_STATEMENT_BYTES: usize = 12 * 1_024;
 /// A download ranks a statement with a longer lead, or one whose signer is new to the phone, like one with this lead.
 const MAX_RANKED_LEAD_MINUTES: u32 = 7 * 24 * 60;
+/// See [`StatementCache::remove_repeated_claims`].
+const MIN_REPEATED_LEAD_MINUTES: u32 = 3 * 24 * 60;
 /// Added to the time since a statement's arrival, so that the lead orders those that have just arrived.
 const MIN_RANKED_AGE_S: u64 = 3_600;
 
@@ -77,6 +79,8 @@ struct Slot {
     interest_time: i64,
     /// When `statement` reached this charger. A phone does not set it.
     arrival_time: i64,
+    /// The counter of the first cached statement with the claims of `statement`.
+    change_counter: u32,
 }
 
 pub enum Insertion {
@@ -104,6 +108,14 @@ pub(crate) fn unpack_key(key: u32) -> (ChargerId, Scope) {
 fn compute_fingerprint(statement: &Statement, salt: &Salt) -> u8 {
     // The signer can reuse the first half of a signature, but the second then depends on the body.
     salt.compute_fingerprint(statement.get_signature().as_bytes().last_chunk().expect("a signature has 64 bytes"))
+}
+
+fn has_same_claims(left: &Statement, right: &Statement) -> bool {
+    let has_same_lengths = |side| {
+        let lengths = left.list_sections().flat_map(|section| section.list_lengths(side));
+        lengths.eq(right.list_sections().flat_map(|section| section.list_lengths(side)))
+    };
+    Side::ALL.into_iter().all(has_same_lengths) && left.list_singles() == right.list_singles()
 }
 
 impl StatementCache {
@@ -141,7 +153,13 @@ impl StatementCache {
             Ok(index) => self.slots[index].interest_time = self.slots[index].interest_time.max(time),
             Err(index) => self.slots.insert(
                 index,
-                Slot { key: pack_key(signer, scope), statement: None, interest_time: time, arrival_time: time },
+                Slot {
+                    key: pack_key(signer, scope),
+                    statement: None,
+                    interest_time: time,
+                    arrival_time: time,
+                    change_counter: 0,
+                },
             ),
         }
     }
@@ -212,11 +230,15 @@ impl StatementCache {
 
     pub fn insert(&mut self, statement: &Arc<Statement>) -> Insertion {
         let Ok(index) = self.find_index(statement.signer, statement.scope) else { return Insertion::Ignored };
-        match &mut self.slots[index].statement {
+        let slot = &mut self.slots[index];
+        match &mut slot.statement {
             Some(held) if held.counter >= statement.counter => {
                 Proof::from_statements(held, statement).map_or(Insertion::Ignored, Insertion::Conflict)
             }
             held => {
+                if held.as_ref().is_none_or(|held| !has_same_claims(held, statement)) {
+                    slot.change_counter = statement.counter;
+                }
                 *held = Some(statement.clone());
                 Insertion::New
             }
@@ -228,6 +250,20 @@ impl StatementCache {
         if let Ok(index) = self.find_index(statement.signer, statement.scope) {
             self.slots[index].arrival_time = time;
         }
+    }
+
+    /// Removes the `positions` whose statement has the claims of the cached one, and is less than three days older. An idle
+    /// validator signs once a day, and every party would verify that.
+    pub fn remove_repeated_claims(&self, positions: &mut Vec<StatementPosition>) {
+        positions.retain(|position| {
+            let slot = self.find_index(position.signer, position.scope).ok().map(|index| &self.slots[index]);
+            slot.and_then(|slot| Some((slot.change_counter, slot.statement.as_ref()?.counter))).is_none_or(
+                |(change_counter, counter)| {
+                    !(change_counter..counter).contains(&position.counter)
+                        || counter - position.counter >= MIN_REPEATED_LEAD_MINUTES
+                },
+            )
+        });
     }
 
     /// Lists the statements that a peer with `positions` lacks, each with its lead in minutes: the most recently

@@ -169,7 +169,8 @@ impl Offer<'_> {
     ) -> StatementQueue<'_> {
         let (cache, directory) = (self.consensus.get_statements(), self.replica.get_directory());
         let distant = policy.distant_statements.map(|share| {
-            let positions = StatementPosition::extract_distant_signers(&mut signers);
+            let mut positions = StatementPosition::extract_distant_signers(&mut signers);
+            cache.remove_repeated_claims(&mut positions);
             let weigh_signer = |signer: ChargerId| {
                 let partition = (signer.to_index() * 256 / directory.count_logs().max(1)) as u8;
                 if partition.wrapping_sub(phone_partition) < DISTANT_PARTITION_COUNT { u8::MAX } else { 1 }

@@ -3,12 +3,12 @@
 use std::sync::LazyLock;
 
 use cowbridge_fba::{EchoRule, QuorumPolicy, QuorumRule, QuorumSet};
-use cowbridge_harness::{Branch, Cooperative, Founding, open_empty_office, run_contact};
+use cowbridge_harness::{Branch, Cooperative, Founding, UniformDraft, open_empty_office, run_contact};
 use cowbridge_node::{Node, ValleyState};
 use cowbridge_phone::PlugIn;
-use cowbridge_protocol::{ChargerId, ChargerInfo, DriverId, Scope, TopUpRequest};
+use cowbridge_protocol::{ChargerId, ChargerInfo, Claim, DriverId, Scope, TopUpRequest};
 use cowbridge_storage::MemoryDisk;
-use cowbridge_sync::DEFAULT_WINDOW_BYTES;
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, StatementCache, StatementPosition};
 
 /// Each validates its own logs.
 const VALLEY_COUNT: u32 = 4;
@@ -196,4 +196,29 @@ fn short_download_has_the_grants_for_nearby_chargers_ahead_of_later_ones_for_dis
     assert!(cooperative.courier.has_cached_record(local_number));
     let distant_count = distant_numbers.iter().filter(|&&number| cooperative.courier.has_cached_record(number)).count();
     assert!((1..30).contains(&distant_count), "distant_count={distant_count}");
+}
+
+#[test]
+fn distant_statement_that_repeats_its_claims_travels_only_every_third_day() {
+    let (signer, quorum_set) = (ChargerId(0), &build_set(0));
+    let mut cache = StatementCache::default();
+    cache.note_interest(signer, Scope::Primary, 0);
+    // The day and the claimed length of a new statement, and the days of the older ones whose holders get it.
+    for (day, length, expected_days) in
+        [(1, 1, vec![0]), (2, 1, vec![0]), (3, 2, vec![0, 1, 2]), (4, 2, vec![0, 1, 2]), (6, 2, vec![0, 1, 2, 3])]
+    {
+        let claims = &[[Some(Claim { length, hash: [1; 32] })]];
+        cache.insert(&LARGE.sign_statement(&UniformDraft {
+            signer,
+            counter: day * 1_440,
+            quorum_set,
+            claims,
+            singles: &[],
+        }));
+        let describe_holder =
+            |day| StatementPosition { counter: day * 1_440, ..StatementPosition::request_signer(signer) };
+        let mut positions = Vec::from_iter((0..day).map(describe_holder));
+        cache.remove_repeated_claims(&mut positions);
+        assert_eq!(positions, Vec::from_iter(expected_days.into_iter().map(describe_holder)), "day={day}");
+    }
 }
