@@ -23,6 +23,19 @@ async function runCourier(cooperative: Cooperative, name: string, route: string[
 
 async function runSandbox(cooperative: Cooperative): Promise<void> {
   await cooperative.start();
+  const setTariff = (name: string, price: number, payout: number, ...options: string[]): Promise<unknown> =>
+    cooperative.runOffice(
+      "tariff",
+      "set",
+      name,
+      `--price-minor-per-kwh=${price}`,
+      `--payout-minor-per-kwh=${payout}`,
+      ...options,
+    );
+  await setTariff("fast", 60, 45);
+  await setTariff("night", 40, 30, "--window=22:00-06:00,30,22");
+  await cooperative.runOffice("tariff", "assign", "fast", "Old Bridge", "Quarry", "--connector=2");
+  await cooperative.runOffice("tariff", "assign", "night", "Sawmill", "Mountain Inn");
   await cooperative.addMember(MEMBER_ID, "Example Member");
   await cooperative.addPayment(MEMBER_ID, PAYMENT_AMOUNT);
   const { sheetPath, vouchers } = await cooperative.issueVouchers("Mountain Inn", 5);
@@ -34,6 +47,7 @@ ${/^Console: \S+/m.exec(cooperative.officeOutput)![0]} (login treasurer, passwor
 
 Open the app in Chrome or Chromium, and join. CHF ${PAYMENT_AMOUNT} is waiting for you.
 There is no Wi-Fi to join: tap a charger, then "Charge here", and use connector 1 or 2.
+Connector 2 costs more at Old Bridge and Quarry, and the other two chargers have a night rate: see Prices in the console.
 The village shop sells vouchers for Mountain Inn: ${sheetPath}
 Add the code ${vouchers[0]!.code} under "Add credit", or be a guest in a private window:
 ${vouchers[1]!.url}

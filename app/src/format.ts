@@ -1,8 +1,13 @@
 /** Amounts, dates and distances as the driver reads them, in the phone's locale. */
 
-import { computed } from "@preact/signals";
+import { computeDebitWh } from "./rates";
 import { type BookedReceipt, profile, snapshot } from "./state";
 import type { Charger, Lot } from "./types";
+
+interface Currency {
+  currency: string;
+  decimalPlaces: number;
+}
 
 const EARTH_RADIUS_KM = 6371;
 const energyFormat = new Intl.NumberFormat(undefined, { maximumFractionDigits: 1 });
@@ -10,10 +15,7 @@ const exactEnergyFormat = new Intl.NumberFormat(undefined, { maximumFractionDigi
 const dayFormat = new Intl.DateTimeFormat(undefined, { weekday: "short", day: "numeric", month: "short" });
 const dateFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium" });
 const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
-const moneyFormat = computed(() => {
-  const { currency, decimalPlaces } = profile.value.account!;
-  return new Intl.NumberFormat(undefined, { style: "currency", currency, minimumFractionDigits: decimalPlaces });
-});
+let moneyFormat: Intl.NumberFormat | undefined;
 
 export function formatEnergy(amountWh: number): string {
   return `${energyFormat.format(amountWh / 1000)}\u00a0kWh`;
@@ -23,11 +25,22 @@ export function formatExactEnergy(amountWh: number): string {
   return `${exactEnergyFormat.format(amountWh / 1000)}\u00a0kWh`;
 }
 
+/** A cooperative's currency never changes. */
+export function formatCurrency(amountMinor: number, { currency, decimalPlaces }: Currency): string {
+  if (moneyFormat?.resolvedOptions().currency !== currency) {
+    moneyFormat = new Intl.NumberFormat(undefined, {
+      style: "currency",
+      currency,
+      minimumFractionDigits: decimalPlaces,
+    });
+  }
+  return moneyFormat.format(Math.round(amountMinor) / 10 ** decimalPlaces);
+}
+
 /** Returns an empty string until the office has named the currency, as after a restore without internet. */
 export function formatMoney(amountMinor: number): string {
   const account = profile.value.account;
-  if (!account) return "";
-  return moneyFormat.value.format(Math.round(amountMinor) / 10 ** account.decimalPlaces);
+  return account ? formatCurrency(amountMinor, account) : "";
 }
 
 /** Formats what `amountWh` of the driver's credit was bought for, on average. */
@@ -54,13 +67,13 @@ function formatOldestValue(lots: Lot[], amountWh: number): string {
   return formatMoney(valueMinor + (restWh * (profile.value.account?.priceMinorPerKwh ?? 0)) / 1000);
 }
 
-/** Formats what a new session of `amountWh` would cost. */
+/** Formats what a new session would cost that takes `amountWh` of credit. */
 export function formatNextCost(amountWh: number): string {
   return formatOldestValue(snapshot.value?.projection?.lots ?? [], amountWh);
 }
 
 export function formatRunningCost(receipt: BookedReceipt, deliveredWh: number): string {
-  return formatOldestValue(receipt.lots ?? [], deliveredWh);
+  return formatOldestValue(receipt.lots ?? [], computeDebitWh(receipt, deliveredWh));
 }
 
 /** Returns whether the office has booked the session with its close, so that its cost cannot change. */

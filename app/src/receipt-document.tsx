@@ -3,6 +3,7 @@
 import { render, type VNode } from "preact";
 import { saveFile } from "./files";
 import { formatCost, formatExactEnergy, formatMoney, formatTime, isCostBooked, joinDetails } from "./format";
+import { computeDebitWh, computeEnergyWh, computeLimitWh } from "./rates";
 import "./receipt-document.css";
 import { type BookedReceipt, getCharger, profile, wallet } from "./state";
 
@@ -33,7 +34,7 @@ function omitEmptyFields(fields: [string, string | false | null | undefined][]):
   return fields.filter((field): field is Field => Boolean(field[1]));
 }
 
-function sumAmounts(receipts: BookedReceipt[], key: "amountMinor" | "vatMinor" | "deliveredWh"): number {
+function sumAmounts(receipts: BookedReceipt[], key: "amountMinor" | "vatMinor"): number {
   return receipts.reduce((sum, receipt) => sum + (receipt[key] ?? 0), 0);
 }
 
@@ -65,11 +66,12 @@ export function listReceiptFields(receipt: BookedReceipt): Field[] {
     ],
     ["Charge point ID", site?.evseId],
     ["Date", formatTime(receipt.time)],
-    ["Paid for", formatExactEnergy(paidWh)],
+    ["Paid for", formatExactEnergy(computeLimitWh(receipt))],
     ["Advanced by the charger", advancedWh > 0 && formatExactEnergy(advancedWh)],
-    ["Charged", deliveredWh !== null && formatExactEnergy(deliveredWh)],
+    ["Charged", deliveredWh !== null && formatExactEnergy(computeEnergyWh(receipt, deliveredWh))],
+    ["Credit used", receipt.rate && deliveredWh !== null && formatExactEnergy(deliveredWh)],
     ["Returned to your credit", deliveredWh !== null && formatExactEnergy(paidWh - deliveredWh)],
-    ["Price per kWh", priceMinorPerKwh ? formatMoney(priceMinorPerKwh) : ""],
+    ["Price per kWh", priceMinorPerKwh ? formatMoney(computeDebitWh(receipt, priceMinorPerKwh)) : ""],
     [deliveredWh === null ? "Cost at most" : "Cost", formatCost(receipt)],
     ...listVatFields(deliveredWh === null ? [] : [receipt]),
     ["Status", STATUS_LABELS[receipt.status]],
@@ -82,10 +84,11 @@ export function listReceiptFields(receipt: BookedReceipt): Field[] {
 /** A payment is only an upper limit until its session's end is known, so the total omits it. */
 export function listTotalFields(receipts: BookedReceipt[]): Field[] {
   const ended = receipts.filter((receipt) => receipt.deliveredWh !== null && receipt.status !== "disputed");
+  const energyWh = ended.reduce((sum, receipt) => sum + computeEnergyWh(receipt, receipt.deliveredWh!), 0);
   const unbookedCount = ended.filter((receipt) => !isCostBooked(receipt)).length;
   return omitEmptyFields([
     ["Sessions", String(ended.length)],
-    ["Energy", formatExactEnergy(sumAmounts(ended, "deliveredWh"))],
+    ["Energy", formatExactEnergy(energyWh)],
     ["Total", formatMoney(sumAmounts(ended, "amountMinor"))],
     ...listVatFields(ended),
     [

@@ -2,6 +2,7 @@
 
 import { computed, signal } from "@preact/signals";
 import { formatTime } from "./format";
+import { computeLimitWh } from "./rates";
 import { formatReceiptKey, getCharger, profile, receipts, updateProfile, wallet } from "./state";
 import type { KnownSession, Receipt, UnansweredPayment } from "./types";
 
@@ -93,7 +94,7 @@ export function isMeterSilent(receipt: Receipt): boolean {
   // The power is computed from two samples, so there is none until the register has first risen.
   if (reading.deliveredWh === 0 && reading.time - receipt.time < FIRST_SAMPLE_TIMEOUT_S) return false;
   // A charger without a meter reports the whole payment.
-  return reading.phase === "charging" && reading.deliveredWh < receipt.paidWh;
+  return reading.phase === "charging" && reading.deliveredWh < computeLimitWh(receipt);
 }
 
 /** Describes a session whose end the wallet has not learned. */

@@ -5,6 +5,7 @@ import { wrap } from "comlink";
 import { formatReceiptKey, type SessionCost } from "./books";
 import { AppError } from "./errors";
 import type { Charger, Credit, Profile, Receipt, Snapshot } from "./types";
+import type { BookedSession } from "./types/office";
 import type { WalletWorker } from "./worker/main";
 
 /** The books have whole minutes. Within this of their time, a receipt keeps the phone's, and so its order. */
@@ -30,6 +31,11 @@ export interface BookedReceipt extends Receipt, Partial<SessionCost> {
 
 export { formatReceiptKey };
 
+function readRate(session: BookedSession): Receipt["rate"] {
+  const { tariffPriceMinorPerKwh: priceMinorPerKwh, basePriceMinorPerKwh: baseMinorPerKwh } = session;
+  return priceMinorPerKwh && baseMinorPerKwh ? { priceMinorPerKwh, baseMinorPerKwh } : null;
+}
+
 /** Newest first, completed by what the office has booked, the sessions of earlier phones included. */
 export const receipts = computed((): BookedReceipt[] => {
   const sessions = profile.value.account?.bookedSessions ?? [];
@@ -40,14 +46,21 @@ export const receipts = computed((): BookedReceipt[] => {
     if (!session) return { ...receipt, ...cost };
     const deliveredWh = session.deliveredWh ?? receipt.deliveredWh;
     const time = Math.abs(session.time - receipt.time) > CLOCK_TOLERANCE_S ? session.time : receipt.time;
-    return { ...session, ...receipt, ...cost, time, deliveredWh, status: "final" };
+    return { ...session, ...receipt, ...cost, time, deliveredWh, rate: readRate(session), status: "final" };
   };
   const stored = wallet.value?.receipts ?? [];
   const storedKeys = new Set(stored.map(formatReceiptKey));
   const returned = sessions
     // Release 0.2.0 stored booked sessions without `time` and `paidWh`.
     .filter((session) => session.time !== undefined && !storedKeys.has(formatReceiptKey(session)))
-    .map((session): Receipt => ({ ...session, connector: null, advancedWh: 0, status: "final", encoded: "" }));
+    .map((session): Receipt => ({
+      ...session,
+      connector: null,
+      rate: null,
+      advancedWh: 0,
+      status: "final",
+      encoded: "",
+    }));
   return [...returned, ...stored]
     .map(completeReceipt)
     .sort((left, right) => left.time - right.time)

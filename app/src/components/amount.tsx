@@ -1,13 +1,16 @@
 import type { Signal } from "@preact/signals";
 import type { VNode } from "preact";
 import { formatNextCost, formatEnergy } from "../format";
+import { BASE_RATE, computeAuthorizationWh } from "../rates";
 import { MAX_AMOUNT_WH, parseAmountWh } from "../typed-numbers";
+import type { TariffRate } from "../types";
 import { Notice } from "./layout";
 
 const PRESETS_KWH = [10, 20, 40, 60];
 
 /** An amount of energy. `kwh` holds the text of the field; read it with `parseAmountWh`. */
-export function AmountField({ label, kwh }: { label: string; kwh: Signal<string> }): VNode {
+export function AmountField(props: { label: string; kwh: Signal<string>; rate?: TariffRate }): VNode {
+  const { label, kwh, rate = BASE_RATE } = props;
   const amountWh = parseAmountWh(kwh.value);
   // "0," is the start of a valid amount.
   const isInvalid = amountWh === undefined && !/^0?[.,]?$/.test(kwh.value);
@@ -25,7 +28,7 @@ export function AmountField({ label, kwh }: { label: string; kwh: Signal<string>
           onInput={(event) => (kwh.value = event.currentTarget.value)}
         />
         <span id="amount-unit">kWh</span>
-        <output for="amount">{amountWh && formatNextCost(amountWh)}</output>
+        <output for="amount">{amountWh && formatNextCost(computeAuthorizationWh(rate, amountWh))}</output>
       </div>
       {isInvalid && (
         <Notice kind="error">

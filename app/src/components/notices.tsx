@@ -5,6 +5,7 @@ import type { VNode } from "preact";
 import { queryCharger } from "../charging";
 import { AppError } from "../errors";
 import { formatEnergy, formatTime } from "../format";
+import { computeLimitWh } from "../rates";
 import {
   applyUpdate,
   hasOfflineCopy,
@@ -86,7 +87,7 @@ function UnseenPayments(): VNode {
           kind="success"
           title={`Your payment at ${getCharger(receipt.charger).name} went through`}
         >
-          You paid for up to {formatEnergy(receipt.paidWh)} on {formatTime(receipt.time)}.
+          You paid for up to {formatEnergy(computeLimitWh(receipt))} on {formatTime(receipt.time)}.
           <a href={buildHref("/receipt", { id: formatReceiptKey(receipt) })}>Show the receipt</a>
         </Notice>
       ))}

@@ -7,6 +7,7 @@ import { useEffect, useRef } from "preact/hooks";
 import { ChargerSearch, CreditList, CreditRow, formatArrival, TransitList } from "../components/chargers";
 import { EmptyState, Notice, Screen } from "../components/layout";
 import { OfficeContact } from "../components/notices";
+import { ChargerPrices } from "../components/prices";
 import { RelayButton } from "../components/relay";
 import { ReserveRow } from "../components/reserve";
 import { formatEnergy, formatValue, joinDetails } from "../format";
@@ -116,6 +117,7 @@ export function ChargerScreen(): VNode {
         <p class="figure">{formatEnergy(availableWh)}</p>
         <p class="headline">{formatValue(availableWh)}</p>
       </section>
+      <ChargerPrices key={charger.id} charger={charger.id} />
       {inTransit
         .filter((transit) => transit.charger === charger.id)
         .map((transit, index) => (

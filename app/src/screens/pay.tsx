@@ -9,47 +9,71 @@ import { useAction } from "../components/action";
 import { AmountField } from "../components/amount";
 import { Label, Notice, Screen, Spinner } from "../components/layout";
 import { UnconfirmedPayments } from "../components/notices";
+import { findPrice, PurchasePrice, usePrices } from "../components/prices";
 import { SendReserveButton } from "../components/reserve";
 import { hasUnsentCredit } from "../components/transfers";
 import { VoucherAnswers } from "../components/vouchers";
 import { AppError } from "../errors";
 import { formatDay, formatEnergy, joinDetails } from "../format";
+import { BASE_RATE, computeAuthorizationWh, computeEnergyWh, computeLimitWh } from "../rates";
 import { replaceRoute, route } from "../router";
 import { currentTime, hasUnansweredPayment, runningReceipts, unseenReceipts } from "../sessions";
 import { findCharger, formatReceiptKey, getCharger, receipts, sumCredit, wallet, worker } from "../state";
 import { parseAmountWh, parseConnector } from "../typed-numbers";
-import type { Charger, Outcome, Receipt } from "../types";
+import type { Charger, ConnectorPrice, Outcome, Receipt, TariffRate } from "../types";
 import { RefusalScreen } from "./refusal";
 import { ConnectionSteps } from "./scan";
 import { SessionRow } from "./session";
 
 const DEFAULT_AMOUNT_WH = 20_000;
 
-function PaymentForm(props: {
+interface PaymentProps {
   charger: Charger;
   hasReport: boolean;
   voucherCodes: string[];
   onPay: () => void;
-}): VNode {
-  const { charger, hasReport, voucherCodes, onPay } = props;
+}
+
+/** Shows the form only with its price. */
+function PricedPaymentForm(props: PaymentProps): VNode {
+  const prices = usePrices(props.charger.id);
+  if (prices) return <PaymentForm {...props} prices={prices} />;
+  return (
+    <Screen title={props.charger.name} backHref="#/">
+      <Spinner>Connecting to the charger…</Spinner>
+    </Screen>
+  );
+}
+
+function PaymentForm(props: PaymentProps & { prices: ConnectorPrice[] }): VNode {
+  const { charger, hasReport, voucherCodes, onPay, prices } = props;
   const availableWh = sumCredit(wallet.value?.available, charger.id);
   const inTransitWh = sumCredit(wallet.value?.inTransit, charger.id);
-  const suggestedWh = Math.max(receipts.value[0]?.paidWh ?? 0, DEFAULT_AMOUNT_WH);
-  const kwh = useSignal(String(Math.min(suggestedWh, availableWh || suggestedWh) / 1000));
   const connector = useSignal(route.value.parameters.get("connector") ?? "");
+  const connectorNumber = parseConnector(connector.value);
+  /** What the charger has asked for, if that is above the price by this phone's clock. */
+  const asked = useSignal<{ connector: number; rate: TariffRate } | undefined>(undefined);
+  const askedRate = asked.value?.connector === connectorNumber ? asked.value?.rate : undefined;
+  const listedPrice = findPrice(prices, connectorNumber);
+  const price = listedPrice && { ...listedPrice, rate: askedRate ?? listedPrice.rate };
+  const rate = price?.rate ?? BASE_RATE;
+  const suggestedWh = Math.max(receipts.value[0] ? computeLimitWh(receipts.value[0]) : 0, DEFAULT_AMOUNT_WH);
+  const kwh = useSignal(String(Math.min(suggestedWh, computeEnergyWh({ rate }, availableWh) || suggestedWh) / 1000));
   const refusedOutcome = useSignal<Outcome | undefined>(undefined);
   useEffect(() => {
     void worker.setPaymentImminent(!refusedOutcome.value);
     return () => void worker.setPaymentImminent(false);
   }, [refusedOutcome.value]);
   const amountWh = parseAmountWh(kwh.value);
-  const connectorNumber = parseConnector(connector.value);
-  const purchase = amountWh && connectorNumber !== undefined ? { amountWh, connector: connectorNumber } : undefined;
+  const debitWh = computeAuthorizationWh(rate, amountWh ?? 0);
+  const purchase =
+    amountWh && connectorNumber !== undefined ? { amountWh, connector: connectorNumber, rate } : undefined;
   const pay = useAction(async () => {
     if (!purchase) return;
     onPay();
     const outcome = await visitCharger({ expectedCharger: charger.id, purchase });
-    if (outcome.receiptSequence === null) refusedOutcome.value = outcome;
+    if (outcome.refusal === "PriceExceeded" && outcome.rate) asked.value = { ...purchase, rate: outcome.rate };
+    else if (outcome.receiptSequence === null) refusedOutcome.value = outcome;
     else replaceRoute("/receipt", { id: formatReceiptKey({ charger: charger.id, sequence: outcome.receiptSequence }) });
   });
   if (refusedOutcome.value) {
@@ -80,7 +104,7 @@ function PaymentForm(props: {
         </Notice>
       )}
       <form onSubmit={pay.start}>
-        <AmountField label="Charge up to" kwh={kwh} />
+        <AmountField label="Charge up to" kwh={kwh} rate={rate} />
         <label class="card row">
           <Label title="Connector number" detail="As on the label" />
           <input
@@ -90,32 +114,39 @@ function PaymentForm(props: {
             onInput={(event) => (connector.value = event.currentTarget.value)}
           />
         </label>
+        {price && <PurchasePrice price={price} debitWh={debitWh} />}
+        {askedRate && !pay.isRunning && (
+          <Notice kind="warning" title="The price is higher than the app showed">
+            You have paid nothing. The price has changed, or the clocks of your phone and the charger differ. Check the
+            price above, and pay again if you accept it.
+          </Notice>
+        )}
         {connectorNumber === undefined && <Notice kind="info">Type the connector's number, such as 1 or 2.</Notice>}
-        {laterStops[0] && (amountWh ?? 0) > availableWh - keptWh && !pay.isRunning && (
+        {laterStops[0] && debitWh > availableWh - keptWh && !pay.isRunning && (
           <Notice kind="warning">
             This uses some of the {formatEnergy(keptWh)} that is kept here for {formatDay(laterStops[0].stopTime!)}.
             Check Trips afterwards.
           </Notice>
         )}
-        {inTransitWh > 0 && (amountWh ?? 0) > availableWh && !pay.isRunning && (
+        {inTransitWh > 0 && debitWh > availableWh && !pay.isRunning && (
           <Notice kind="info">
             {formatEnergy(inTransitWh)} is on its way here. Your phone may be bringing it, so try to pay: a refusal
             costs nothing.
           </Notice>
         )}
-        {(amountWh ?? 0) > availableWh && !pay.isRunning && !wallet.value!.isGuest && (
+        {debitWh > availableWh && !pay.isRunning && !wallet.value!.isGuest && (
           <Notice kind="warning">
             That is more than you have at this charger. You get what is here, and more only if it can give an advance.
           </Notice>
         )}
-        {!pay.isRunning && <SendReserveButton charger={charger.id} amountWh={amountWh ?? 0} />}
+        {!pay.isRunning && <SendReserveButton charger={charger.id} amountWh={debitWh} />}
         {hasUnsentCredit() && !pay.isRunning && (
           <Notice kind="info">
             You pay first. The app then sends credit on to your planned stops and usual chargers.
           </Notice>
         )}
         {pay.errorNotice}
-        <button class="primary" disabled={pay.isRunning || isUnconfirmed || !purchase}>
+        <button class="primary" disabled={pay.isRunning || isUnconfirmed || !purchase || (askedRate && !price)}>
           <Zap /> {pay.isRunning ? "Paying…" : "Pay and start"}
         </button>
         <p class="hint">You can stop at any time. What you do not use returns to your credit.</p>
@@ -165,7 +196,7 @@ export function PayScreen(): VNode {
   }
   if (charger.value)
     return (
-      <PaymentForm
+      <PricedPaymentForm
         charger={charger.value}
         hasReport={hasReport.value}
         voucherCodes={voucherCodes.value}

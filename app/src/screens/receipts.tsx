@@ -9,6 +9,7 @@ import { RecoveryHint } from "../components/recovery";
 import { RelayStatus } from "../components/relay";
 import { PurchaseTransfersNotice } from "../components/transfers";
 import { formatCost, formatDate, formatDay, formatEnergy, joinDetails } from "../format";
+import { computeEnergyWh, computeLimitWh } from "../rates";
 import {
   buildReceiptSection,
   FieldList,
@@ -27,14 +28,14 @@ import { SessionPanel } from "./session";
 const PAGE_RECEIPT_COUNT = 50;
 
 function ReceiptRow({ receipt }: { receipt: BookedReceipt }): VNode {
-  const { deliveredWh, paidWh } = receipt;
+  const energy = formatEnergy(computeEnergyWh(receipt, receipt.deliveredWh ?? receipt.paidWh));
   const status = runningReceipts.value.includes(receipt) ? formatSessionState(receipt) : STATUS_LABELS[receipt.status];
   return (
     <LinkRow
       href={buildHref("/receipt", { id: formatReceiptKey(receipt) })}
       title={getCharger(receipt.charger).name}
       detail={joinDetails(formatDay(receipt.time), status)}
-      amount={deliveredWh === null ? `up to ${formatEnergy(paidWh)}` : formatEnergy(deliveredWh)}
+      amount={receipt.deliveredWh === null ? `up to ${energy}` : energy}
       amountDetail={formatCost(receipt)}
     />
   );
@@ -141,7 +142,8 @@ export function ReceiptsScreen(): VNode {
 }
 
 function CostPanel({ receipt }: { receipt: BookedReceipt }): VNode {
-  const { deliveredWh, paidWh } = receipt;
+  const paidWh = computeLimitWh(receipt);
+  const deliveredWh = receipt.deliveredWh === null ? null : computeEnergyWh(receipt, receipt.deliveredWh);
   return (
     <section class="hero" aria-label="Cost">
       <p>{deliveredWh === null ? "This session cost at most" : "This session cost"}</p>

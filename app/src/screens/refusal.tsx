@@ -78,6 +78,11 @@ const EXPLANATIONS: Record<string, Explanation> = {
     advice: "This charger will serve you again later.",
     cause: "charger",
   },
+  PriceExceeded: {
+    title: "The charger asks for a price that the office has not set",
+    advice: "Try again once the updates are exchanged. If it happens again, tell the office.",
+    cause: "charger",
+  },
   InvalidPayment: {
     title: "The charger did not accept the payment",
     advice: "Try again. If it happens again, tell the office.",

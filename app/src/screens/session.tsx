@@ -6,6 +6,7 @@ import { stopSession } from "../charging";
 import { useAction } from "../components/action";
 import { LinkRow, Notice } from "../components/layout";
 import { formatEnergy, formatRunningCost, formatTime, joinDetails } from "../format";
+import { computeLimitWh } from "../rates";
 import { buildHref } from "../router";
 import { findSession, formatSessionState, formatSessionTitle, hasCurrentReading, isMeterSilent } from "../sessions";
 import { formatReceiptKey } from "../state";
@@ -13,7 +14,7 @@ import type { Receipt } from "../types";
 
 export function SessionRow({ receipt }: { receipt: Receipt }): VNode {
   const reading = findSession(receipt)?.reading;
-  const amount = `${reading ? `${formatEnergy(reading.deliveredWh)} of` : "up to"} ${formatEnergy(receipt.paidWh)}`;
+  const amount = `${reading ? `${formatEnergy(reading.deliveredWh)} of` : "up to"} ${formatEnergy(computeLimitWh(receipt))}`;
   return (
     <ul class="card highlighted">
       <LinkRow
@@ -84,12 +85,18 @@ export function SessionPanel({ receipt }: { receipt: Receipt }): VNode {
       <section class="gauge" aria-label="Charged so far">
         <svg viewBox="0 0 100 100" aria-hidden="true">
           <circle cx={50} cy={50} r={45} />
-          <circle cx={50} cy={50} r={45} pathLength={1} stroke-dasharray={`${(deliveredWh ?? 0) / receipt.paidWh} 1`} />
+          <circle
+            cx={50}
+            cy={50}
+            r={45}
+            pathLength={1}
+            stroke-dasharray={`${(deliveredWh ?? 0) / computeLimitWh(receipt)} 1`}
+          />
         </svg>
         <div>
           <p class="hint">{reading?.powerW && !isStale ? `${Math.round(reading.powerW / 1000)} kW` : ""}</p>
           <p class="figure">{deliveredWh === undefined ? "–" : formatEnergy(deliveredWh)}</p>
-          <p class="hint">of {formatEnergy(receipt.paidWh)} paid</p>
+          <p class="hint">of {formatEnergy(computeLimitWh(receipt))} paid</p>
           <p class="headline">{deliveredWh !== undefined && formatRunningCost(receipt, deliveredWh)}</p>
         </div>
       </section>

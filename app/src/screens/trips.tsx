@@ -203,7 +203,7 @@ function PlanForm({ charger }: { charger: Charger }): VNode {
   const replaced = wallet.value!.plans.find((other) => other.charger === charger.id && other.stopTime === stopTime);
   const plan = useAction(async () => {
     if (!amountWh) return;
-    await worker.planStop(charger.id, amountWh, stopTime);
+    await worker.planStop(charger.id, await worker.computeNeededCreditWh(charger.id, amountWh, stopTime), stopTime);
     await refreshSnapshot();
     replaceRoute("/trips");
   });

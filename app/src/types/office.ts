@@ -8,6 +8,10 @@ export type BookedSession = { charger: ChargerId, sequence: number, period: numb
  */
 deliveredWh: number | null, amountMinor: number, vatMinor: number, vatBasisPoints: number | null, priceMinorPerKwh: number | null,
 /**
+ * With `base_price_minor_per_kwh`, the rate of a session under a tariff. The other fields are then for credit.
+ */
+tariffPriceMinorPerKwh?: number, basePriceMinorPerKwh?: number,
+/**
  * What the payment has taken, until the close is final.
  */
 lots?: Lots, };

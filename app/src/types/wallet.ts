@@ -30,13 +30,37 @@ export type Outlook = { "outlook": "funded" } | { "outlook": "expected", arrival
 
 export type TripPlan = { charger: ChargerId, amountWh: number, stopTime: number | null, outlook: Outlook, readyWh: number, inTransitWh: number, reserveWh: number, unsentWh: number, unconfirmedWh: number, sendDeadline: number | null, requiredSource: ChargerId | null, };
 
+export type TariffRate = { priceMinorPerKwh: number, baseMinorPerKwh: number, };
+
+export type ConnectorPrice = {
+/**
+ * 0 for all connectors that are not listed.
+ */
+connector: number,
+/**
+ * Of a session that starts now.
+ */
+rate: TariffRate,
+/**
+ * Outside all `windows`.
+ */
+standardPriceMinorPerKwh: number,
+/**
+ * Times of day such as `22:00-06:00`, each with its price.
+ */
+windows: Array<[string, number]>, currency: string, decimalPlaces: number, };
+
 export type ReceiptStatus = "pending" | "final" | "disputed" | "late";
 
 export type Receipt = { charger: ChargerId, sequence: number, time: number,
 /**
  * `null` if this phone has not paid for the session or seen it running.
  */
-connector: number | null, paidWh: number, advancedWh: number,
+connector: number | null,
+/**
+ * `null` for the base price. The amounts below are credit.
+ */
+rate: TariffRate | null, paidWh: number, advancedWh: number,
 /**
  * `null` until the wallet has learned that the session has ended.
  */
@@ -136,7 +160,11 @@ receipts: Array<Receipt>,
  */
 meteredPayments: Array<[ChargerId, number]>, unansweredPayments: Array<UnansweredPayment>, };
 
-export type Purchase = { amountWh: number, connector: number, };
+export type Purchase = { amountWh: number, connector: number,
+/**
+ * What the screen has shown. The wallet pays no more credit per kWh.
+ */
+rate?: TariffRate, };
 
 export type ContactRequest = {
 /**
@@ -161,6 +189,10 @@ export type Outcome = { charger: ChargerId | null, receiptSequence: number | nul
  * The name of a variant of `Refusal` in `crates/core/sync`.
  */
 refusal: string | null,
+/**
+ * With the refusal `PriceExceeded`, the signed rate that the charger asks for.
+ */
+rate: TariffRate | null,
 /**
  * The other chargers that hold credit, nearest first.
  */

@@ -4,7 +4,17 @@ import { expose } from "comlink";
 import { Files, Wallet } from "../../generated/cowbridge_phone_web";
 import { formatReceiptKey } from "../books";
 import type { Reply } from "../member-api";
-import type { Bytes, Charger, ContactRequest, Cooperative, Outcome, Profile, Snapshot, WalletSummary } from "../types";
+import type {
+  Bytes,
+  Charger,
+  ConnectorPrice,
+  ContactRequest,
+  Cooperative,
+  Outcome,
+  Profile,
+  Snapshot,
+  WalletSummary,
+} from "../types";
 import { adoptKey, createBackup, restoreWallet } from "./account-change";
 import { DurableWallet } from "./durable-wallet";
 import { projectBooks } from "./projection";
@@ -82,6 +92,12 @@ const api = {
     }),
 
   listChargers: (): Promise<Charger[]> => runTransaction(({ wallet }) => (wallet?.listChargers() ?? []) as Charger[]),
+
+  listPrices: (charger: number): Promise<ConnectorPrice[]> =>
+    callWallet((wallet) => wallet.listPrices(charger, getTime()) as ConnectorPrice[]),
+
+  computeNeededCreditWh: (charger: number, energyWh: number, time: number): Promise<number> =>
+    callWallet((wallet) => wallet.computeNeededCreditWh(charger, energyWh, time)),
 
   updateProfile: (changes: Profile): Promise<void> => runTransaction(() => undefined, changes),
 

@@ -11,6 +11,7 @@ impl Scenario {
         self.plans.sort_by_key(|row| row.time);
         self.online_contacts.sort_by_key(|row| row.time);
         self.faults.sort_by_key(|row| row.time);
+        self.tariffs.sort_by_key(|row| row.time);
     }
 
     /// Replaces `topups`. Every driver opens with `topup_wh` and, just before a plug-in, buys as much again (or the

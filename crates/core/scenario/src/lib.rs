@@ -12,6 +12,7 @@ mod identifiers;
 mod import;
 mod load;
 mod road;
+mod tariff;
 mod write;
 
 use cowbridge_ids::{ChargerId, RESERVE};
@@ -24,6 +25,7 @@ pub use import::{ImportError, ImportOptions, import_session_log};
 pub use load::{Traffic, load_roster, load_traffic, parse_seconds};
 pub use road::{ROAD_COLUMNS, Road, Season, parse_roads};
 use serde::{Deserialize, Serialize};
+pub use tariff::{BASE_PRICE_PERCENT, ChargerTariff, NIGHT_MINUTES};
 
 pub const DAY_S: i64 = 86_400;
 pub const DEFAULT_WINDOW_BYTES: u32 = 2_000_000;
@@ -45,6 +47,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// What the treasurer declares at the start. Only `contacts` decides what crosses a road.
     pub roads: Vec<Road>,
+    /// A charger without one has the base price.
+    pub tariffs: Vec<ChargerTariff>,
 }
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]

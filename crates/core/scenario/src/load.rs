@@ -90,9 +90,14 @@ impl Scenario {
             })?;
         let table = open_optional("faults.csv", &["time", "kind", "target"])?;
         let faults = map_sorted_rows(table, false, |row, time| loader.parse_fault(row, time, &chargers))?;
+        let table = open_optional("tariffs.csv", &crate::tariff::TARIFF_COLUMNS[..3])?;
+        let tariffs = map_sorted_rows(table, false, |row, time| {
+            crate::ChargerTariff::parse_row(row, time, loader.parse_charger(row)?)
+        })?;
         let roads = load_scenario_roads(directory, &chargers)?;
         Ok(Self {
             roads,
+            tariffs,
             chargers,
             driver_ids: loader.drivers.into_ids(),
             contacts,

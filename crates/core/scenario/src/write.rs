@@ -42,6 +42,7 @@ impl Scenario {
             writer.write_row(&[&row.time, &self.get_driver_id(row.driver), &row.window_bytes])
         })?;
         write_scenario_roads(directory, &self.roads)?;
+        crate::tariff::write_tariffs(directory, self)?;
         let columns = ["time", "kind", "target", "until", "argument"];
         write_table(&directory.join("faults.csv"), &columns, &self.faults, |writer, row| {
             let target = if row.kind.targets_driver() {

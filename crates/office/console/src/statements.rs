@@ -137,10 +137,14 @@ fn render_member_statement(statement: &Statement) -> Markup {
         } else {
             ("", 0)
         };
+        let price = session.get_rate().and(session.price_minor_per_kwh).map(|price_minor| {
+            let credit = format_kwh(session.spent_wh - billed_wh);
+            format!(", at {} per kWh ({credit} of credit)", format_amount(price_minor))
+        });
         render_cells![
             format_time(session.start_time),
-            format_receipt(&session.charger, session.sequence) + suffix,
-            format_kwh(session.spent_wh - billed_wh),
+            format_receipt(&session.charger, session.sequence) + &price.unwrap_or_default() + suffix,
+            format_kwh(session.compute_energy_wh(session.spent_wh) - session.compute_energy_wh(billed_wh)),
             format_amount(session.cost_minor - session.billed_minor),
         ]
     };

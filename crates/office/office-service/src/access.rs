@@ -21,6 +21,8 @@ impl Action {
                     | Self::ListRoads(_)
                     | Self::ListServiceItems(_)
                     | Self::ListOutages(_)
+                    | Self::ListHostRates(_)
+                    | Self::ListNamedTariffs(_)
                     | Self::ListValidators(_)
                     | Self::ListPendingSessions(_)
             )

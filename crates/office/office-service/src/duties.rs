@@ -102,6 +102,8 @@ fn run_duty(
             report.published_plans = ValidatorPlanner::new(&mut context.books.office).publish_proposal(context.time)?
         }
         DutyKind::Reports => context.books.refresh(context.time)?,
+        // Two copies of the office with different base prices then do not answer each other's records at every contact.
+        DutyKind::Tariffs => crate::tariffs::renew_tariffs(context, Some(cowbridge_treasury::DAY_S))?,
         DutyKind::Delivery => queue.deliver_batch(context, &mut report.delivery)?,
         DutyKind::Checkpoint => write_due_checkpoint(context)?,
     }

@@ -74,8 +74,8 @@ fn list_payout_alarms(treasury: &Treasury) -> anyhow::Result<Vec<Alarm>> {
     }
     for (charger, sale_count) in MisdatedSales::new(treasury).count_undecided_sales()? {
         let message = format!(
-            "The payout of {charger} is withheld, because {sale_count} of its sales have impossible dates. Check its \
-             clock and the office's, and decide the payout after the period's close"
+            "The payout of {charger} is withheld, because {sale_count} of its sales have impossible dates or \
+             prices. Check its clock and the office's, and decide the payout after the period's close"
         );
         alarms.push(Alarm { kind: AlarmKind::MisdatedSales, subject: charger, message });
     }

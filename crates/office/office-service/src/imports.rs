@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context as _, ensure};
 use cowbridge_treasury::banking::ListFile;
-use cowbridge_treasury::{CsvImporter, ImportSummary, PaymentImporter, Tenures};
+use cowbridge_treasury::{CsvImporter, ImportSummary, PaymentImporter, SaleTermIndex, Tenures};
 use serde::{Deserialize, Serialize};
 
 use crate::{Bookkeeper, Command, Context};
@@ -72,11 +72,12 @@ impl Command for ImportChargers {
         context.books.refresh_chargers(context.time)?;
         let (Self(file), time, Bookkeeper { office, treasury, .. }) = (self, context.time, &mut *context.books);
         Tenures::new(treasury).apply_records(office)?;
+        let former_hosts = SaleTermIndex::new(treasury).list_hosts()?;
         let mut summary = CsvImporter::new(treasury).import_sites(&file.name, &file.bytes, time)?;
         for (charger, events) in std::mem::take(&mut summary.host_events).iter().filter(|_| !context.is_dry_run) {
             office.sign_host_events(*charger, events, time)?;
         }
-        Ok(summary)
+        crate::host_rates::follow_hosts(context, &former_hosts).map(|()| summary)
     }
 }
 

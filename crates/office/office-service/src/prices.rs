@@ -4,10 +4,11 @@ use anyhow::ensure;
 use cowbridge_treasury::{Currency, Prices, Tariff, TariffState};
 use serde::{Deserialize, Serialize};
 
+use crate::tariffs::renew_tariffs;
 use crate::{Command, Context};
 
 /// Keeps energy times price within 64 bits for up to 90 GWh.
-const MAX_PRICE_MINOR: u32 = 100_000_000;
+pub(crate) const MAX_PRICE_MINOR: u32 = 100_000_000;
 /// A rate that changes by this factor or more is probably mistyped.
 const SUSPICIOUS_FACTOR: u32 = 2;
 
@@ -90,6 +91,7 @@ impl Command for SetPrice {
                 row.tariff.effective_time > effective_time && rates != (price_minor_per_kwh, payout_minor_per_kwh)
             }
         });
+        renew_tariffs(context, None)?;
         Ok(PriceChange { tariff, previous, next: next.map(|row| row.tariff) })
     }
 }
@@ -105,6 +107,7 @@ impl Command for WithdrawPrice {
     const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<Tariff> {
-        Ok(Prices::new(&context.books.treasury).withdraw_tariff(self.id, context.time)?)
+        let tariff = Prices::new(&context.books.treasury).withdraw_tariff(self.id, context.time)?;
+        renew_tariffs(context, None).map(|()| tariff)
     }
 }

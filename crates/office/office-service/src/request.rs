@@ -219,6 +219,10 @@ define_actions! {
     Command health::GetHealth,
     Command service_list::ListServiceItems,
 
+    Command host_rates::ImportHostRates,
+    Command host_rates::ListHostRates,
+    Command host_rates::SetHostRate,
+
     Command imports::ImportChargers,
     Command imports::ImportMembers,
     Command imports::ImportPayments,
@@ -321,6 +325,12 @@ define_actions! {
     Command staff::ResetPassword,
     Query staff::ResolveCredential,
     Command staff::SetRole,
+
+    Command tariffs::AssignTariff,
+    Command tariffs::ImportTariffs,
+    Command tariffs::ListNamedTariffs,
+    Command tariffs::SetTariff,
+    Command tariffs::WithdrawTariff,
 
     Command validators::ForceStart,
     Command validators::ClosePlans,

@@ -128,7 +128,9 @@ impl<'a> AccountReader<'a> {
         let key_record = key_record.and_then(|record| self.office.read_signed_record(record));
         let (unavailable, signature) = (Destinations::new(self.office).list_unavailable_chargers(), None);
         let outage_records = ChargerOutages::new(self.office).list_answer_records(last_record);
-        let successor_records = [self.list_successor_records(&unavailable.retiring), outage_records].concat();
+        let tariff_records = crate::TariffDrafts::new(self.office).list_answer_records(last_record);
+        let successor_records =
+            [self.list_successor_records(&unavailable.retiring), outage_records, tariff_records].concat();
         let update = WalletUpdate {
             driver,
             key,

@@ -23,6 +23,8 @@ pub enum DutyKind {
     /// From [`crate::ValidatorPlanner::prepare_planning`] to [`crate::ValidatorPlanner::publish_proposal`].
     Plans,
     Reports,
+    /// Signs tariffs again for another base price, or for other rules of their time zone.
+    Tariffs,
     Delivery,
     Checkpoint,
 }
@@ -55,6 +57,7 @@ const DUTIES: &[Duty] = &[
     // Duties above read the office alone. Those below can read current reports.
     Duty { name: "reports", needs_all_records: false, kind: DutyKind::Reports },
     Duty { name: "plans", needs_all_records: true, kind: DutyKind::Plans },
+    Duty { name: "tariffs", needs_all_records: true, kind: DutyKind::Tariffs },
     Duty { name: "delivery", needs_all_records: false, kind: DutyKind::Delivery },
     Duty { name: "checkpoint", needs_all_records: false, kind: DutyKind::Checkpoint },
 ];

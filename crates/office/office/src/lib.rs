@@ -43,6 +43,7 @@ mod reserves;
 mod settlement;
 mod signing;
 mod stopped_log;
+mod tariffs;
 mod text;
 mod time_witnesses;
 mod validators;
@@ -87,6 +88,9 @@ pub use reservations::{IndexReservations, ReservationStatus};
 pub use reserves::{ReserveGrant, ReserveRequests, Reserves};
 pub use settlement::{SettlementReport, Settlements};
 pub use signing::{Committed, EpochLease};
+pub use tariffs::{
+    ConnectorTariffs, NO_TARIFF_NAME, PriceBasis, TariffChange, TariffDrafts, TariffError, TariffSigner,
+};
 pub use text::{normalize_identifier, normalize_text};
 pub use validators::{PlanPublisher, ValidatorSets, ValleyValidators};
 pub use vouchers::{BatchOrder, PageTerms, VoucherIssuer, Vouchers};

@@ -1,7 +1,8 @@
 //! Payments and closes that have reached the office and are not final yet.
 
 use cowbridge_ledger::{LogState, Posting, PostingKind};
-use cowbridge_protocol::{ChargerId, Claim, DriverId, RecordNumber};
+use cowbridge_node::RateReader;
+use cowbridge_protocol::{ChargerId, Claim, DriverId, RecordNumber, SaleTerms};
 use serde::{Deserialize, Serialize};
 
 use crate::Office;
@@ -17,6 +18,7 @@ pub struct PendingSession {
     /// `None` until the close arrives.
     pub returned_wh: Option<u32>,
     pub duration_minutes: Option<u32>,
+    pub terms: SaleTerms,
 }
 
 /// The close of a session whose payment is final.
@@ -74,19 +76,23 @@ impl<'a> PendingEntries<'a> {
             return PendingSales::default();
         };
         let mut debt_changes = Vec::new();
+        let (mut rates, resolve_terms) =
+            (RateReader::new(replica, charger), directory.get_charger_tariffs(charger).resolve_terms());
         let partial_state = directory.is_abandoned(charger).then(|| state.clone().into_partial());
         self.office.node.replay_claim(partial_state.as_ref().unwrap_or(state), Claim { length, hash }, |entry| {
             debt_changes.extend(list_debt_changes(entry.sequence, entry.postings, entry.state));
+            let start_time = directory.get_roster().start_time + 60 * i64::from(entry.state.get_minute());
             for &Posting { driver, ref kind } in entry.postings {
                 match *kind {
                     PostingKind::Payment { amount_wh } => sessions.push(PendingSession {
                         charger: directory.format_charger(charger),
                         sequence: entry.sequence,
                         driver,
-                        start_time: directory.get_roster().start_time + 60 * i64::from(entry.state.get_minute()),
+                        start_time,
                         paid_wh: amount_wh,
                         returned_wh: None,
                         duration_minutes: None,
+                        terms: resolve_terms(rates.read_rate_id(entry.sequence).unwrap_or(None), start_time),
                     }),
                     PostingKind::Close { payment_sequence, returned_wh, duration_minutes, .. } => {
                         match sessions.iter_mut().rfind(|session| session.sequence == payment_sequence) {

@@ -35,6 +35,7 @@ pub use accounting::periods::Periods;
 pub use accounting::positions::Positions;
 pub use accounting::projection::Projections;
 pub use accounting::reversals::{Reversal, Reversals};
+pub use accounting::sale_terms::SaleTermIndex;
 use accounting::sales::Sales;
 pub use accounting::surplus::SurplusCredit;
 pub use accounting::tenures::{Basis, Tenure, Tenures};

@@ -1,6 +1,6 @@
 //! The one contact that a wallet can have at a time.
 
-use cowbridge_phone::{PhoneContact, PlugIn};
+use cowbridge_phone::{PhoneContact, PlugIn, PriceLimit};
 use cowbridge_protocol::ChargerId;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Peer, StopRequest};
 use serde::Deserialize;
@@ -10,6 +10,7 @@ use wasm_bindgen::prelude::*;
 use crate::Wallet;
 use crate::error::ErrorCode::{ContactFailed, WalletDamaged, WrongCharger};
 use crate::error::WithCode;
+use crate::prices::TariffRate;
 use crate::views::{convert_value, describe_outcome};
 
 const NO_CONTACT: &str = "no contact has begun";
@@ -19,6 +20,9 @@ const NO_CONTACT: &str = "no contact has begun";
 pub(crate) struct Purchase {
     amount_wh: u32,
     connector: u16,
+    /// What the screen has shown. The wallet pays no more credit per kWh.
+    #[ts(optional)]
+    rate: Option<TariffRate>,
 }
 
 #[derive(Default, Deserialize, TS)]
@@ -50,10 +54,13 @@ impl Wallet {
     pub fn begin_contact(&mut self, request: JsValue, time: f64) -> Result<Vec<u8>, JsValue> {
         let request: ContactRequest = serde_wasm_bindgen::from_value(request)?;
         let is_volatile = request.is_volatile == Some(true);
-        let Purchase { amount_wh: requested_wh, connector } =
+        let Purchase { amount_wh: requested_wh, connector, rate } =
             request.purchase.filter(|_| !is_volatile).unwrap_or_default();
         let plug_in = PlugIn { time: time as i64, requested_wh, connector, window_bytes: DEFAULT_WINDOW_BYTES };
         let (mut contact, output) = PhoneContact::begin(&mut self.phone, plug_in).with_code(ContactFailed)?;
+        if let Some(rate) = rate {
+            contact.limit_price(PriceLimit::Rate(rate.into()));
+        }
         if request.requests_balance == Some(true) {
             contact.request_report();
         }

@@ -7,6 +7,7 @@ mod contact;
 mod error;
 mod files;
 mod key_replacement;
+mod prices;
 mod projection;
 #[cfg(test)]
 mod typescript;

@@ -5,6 +5,7 @@ use cowbridge_protocol::ChargerId;
 use ts_rs::{Config, TS};
 
 use crate::contact::{ContactRequest, Purchase};
+use crate::prices::{ConnectorPrice, TariffRate};
 use crate::views::*;
 use crate::vouchers::{Voucher, VoucherState};
 
@@ -20,6 +21,8 @@ fn typescript_declarations_are_current() {
         Outage::decl,
         Outlook::decl,
         TripPlan::decl,
+        TariffRate::decl,
+        ConnectorPrice::decl,
         ReceiptStatus::decl,
         Receipt::decl,
         UnansweredPayment::decl,

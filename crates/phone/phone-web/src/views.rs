@@ -8,6 +8,7 @@ use serde::Serialize;
 use ts_rs::TS;
 use wasm_bindgen::{JsError, JsValue};
 
+use crate::prices::TariffRate;
 use crate::vouchers::{Voucher, describe_vouchers};
 
 pub(crate) fn convert_value(value: &impl Serialize) -> Result<JsValue, JsValue> {
@@ -177,6 +178,8 @@ pub(crate) struct Receipt {
     time: i64,
     /// `null` if this phone has not paid for the session or seen it running.
     connector: Option<u16>,
+    /// `null` for the base price. The amounts below are credit.
+    rate: Option<TariffRate>,
     paid_wh: u32,
     advanced_wh: u32,
     /// `null` until the wallet has learned that the session has ended.
@@ -195,6 +198,7 @@ fn describe_receipt(stored: &StoredReceipt) -> Receipt {
         sequence: terms.sequence,
         time: stored.time,
         connector: stored.connector,
+        rate: stored.rate.map(Into::into),
         paid_wh: terms.paid_wh,
         advanced_wh: terms.advanced_wh,
         delivered_wh: stored.delivery.map(|delivery| delivery.delivered_wh),
@@ -339,6 +343,8 @@ pub(crate) struct Outcome {
     /// The name of a variant of `Refusal` in `crates/core/sync`.
     #[ts(as = "Option<String>")]
     refusal: Option<Refusal>,
+    /// With the refusal `PriceExceeded`, the signed rate that the charger asks for.
+    rate: Option<TariffRate>,
     /// The other chargers that hold credit, nearest first.
     nearest_credit: Vec<Credit>,
     /// The credit that this contact has set in transit.
@@ -365,6 +371,7 @@ pub(crate) fn describe_outcome(phone: &Phone, outcome: &cowbridge_phone::Outcome
         charger,
         receipt_sequence: outcome.sale.as_ref().and_then(|sale| Some(sale.as_ref().ok()?.terms.sequence)),
         refusal,
+        rate: outcome.rate.map(Into::into),
         nearest_credit: describe_credits(&nearest_credit.unwrap_or_default()),
         transfers: outcome.transfers.iter().map(describe_transfer).collect(),
         has_report: outcome.has_report,

@@ -95,7 +95,19 @@ impl ScriptedCharger {
         phone: &mut Phone,
         plug_in: PlugIn,
     ) -> Result<(Self, Vec<Message>), ContactError> {
-        let (contact, bytes) = PhoneContact::begin(phone, plug_in)?;
+        Self::connect_prepared(founding, charger, phone, plug_in, |_| ())
+    }
+
+    /// Like [`Self::connect`]. `prepare` adds the phone's requests.
+    pub fn connect_prepared(
+        founding: &Founding,
+        charger: ChargerId,
+        phone: &mut Phone,
+        plug_in: PlugIn,
+        prepare: fn(&mut PhoneContact),
+    ) -> Result<(Self, Vec<Message>), ContactError> {
+        let (mut contact, bytes) = PhoneContact::begin(phone, plug_in)?;
+        prepare(&mut contact);
         let (mut link, peer) = (Link::respond(founding.get_network(), plug_in.window_bytes)?, Peer::Charger(charger));
         link.push(&bytes)?;
         let signature = sign_binding(&link, founding, &derive_key("charger", charger.0), peer);

@@ -63,6 +63,7 @@ pub fn find_allowance_plan(
 }
 
 impl OfficeClerk {
+    /// Also signs the scenario's tariffs of time 0.
     pub fn sign_allowances(&mut self, options: AllowanceOptions) -> anyhow::Result<()> {
         let AllowanceOptions { cap_wh, day_count, driver_limit_wh, reserve_percent } = options;
         Settlements::new(&mut self.office).set_reserve_percent(reserve_percent, 0)?;
@@ -78,7 +79,7 @@ impl OfficeClerk {
             AllowanceIssuer::new(&mut self.office).sign_allowances(&caps_wh, driver_limit_wh, 0)?;
         }
         self.have_caps_changed = true;
-        Ok(())
+        crate::tariffs::assign_tariffs(&mut self.office, &self.founding_tariffs, 0)
     }
 
     /// Returns the rows of the run record, if a cap has changed since the last call.
@@ -94,8 +95,8 @@ impl OfficeClerk {
 }
 
 impl World {
-    /// Gives the founding wallets the allowances that the office signs at time 0, as its answers do for later ones.
-    /// Signatures are deterministic, so every host derives the same records.
+    /// Gives the founding wallets the allowances and tariffs that the office signs at time 0, as its answers do for later
+    /// ones. Signatures are deterministic, so every host derives the same records.
     pub fn with_founding_allowances(mut self, scenario: &Scenario, options: AllowanceOptions) -> anyhow::Result<Self> {
         let mut disks = Disks { data: Box::new(MemoryDisk::new()), secure: Box::new(MemoryDisk::new()) };
         provision_identity(&mut *disks.secure, &self.office_identity)?;
@@ -103,6 +104,7 @@ impl World {
             OfficeClerk::open(&self, scenario, &[], QuorumSet::new_flat(1, ChargerId::range(0..1)).into(), disks)?;
         clerk.sign_allowances(options)?;
         self.founding_allowances = Allowances::new(&clerk.office).list_allowance_slips();
+        self.founding_allowances.extend(crate::tariffs::list_tariff_slips(&clerk.office));
         Ok(self)
     }
 }

@@ -42,6 +42,7 @@ pub struct OfficeClerk {
     has_restore: bool,
     pub(crate) backups: Backups,
     pub(crate) past_traffic: Traffic,
+    pub(crate) founding_tariffs: Vec<cowbridge_scenario::ChargerTariff>,
     pub(crate) have_caps_changed: bool,
     /// See [`ReceiptWait::cut_off_time`].
     cut_off_times: BTreeMap<ChargerId, i64>,
@@ -112,6 +113,7 @@ impl OfficeClerk {
             has_restore: scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::RestoreOffice { .. })),
             backups: Backups::new(scenario),
             past_traffic: Traffic::new(list_past_sessions(scenario)),
+            founding_tariffs: scenario.tariffs.iter().copied().filter(|tariff| tariff.time == 0).collect(),
             have_caps_changed: false,
             cut_off_times: BTreeMap::new(),
             treasurer: Treasurer::new(scenario, commands),
@@ -277,7 +279,7 @@ impl OfficeClerk {
                 ValidatorPlanner::new(&mut self.office).publish_proposal(time)?;
             }
             // A replay has no database, and its phones collect every payment themselves.
-            DutyKind::Reports | DutyKind::Delivery | DutyKind::Checkpoint => {}
+            DutyKind::Reports | DutyKind::Tariffs | DutyKind::Delivery | DutyKind::Checkpoint => {}
         }
         Ok(())
     }

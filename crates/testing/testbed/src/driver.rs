@@ -132,6 +132,8 @@ impl Driver {
             Some(Ok(receipt)) => {
                 let receipt_ms = exchange.receipt_latency.unwrap_or_default().as_secs_f64() * 1e3;
                 Self::record_receipt(&mut row, contact, &receipt, receipt_ms);
+                let limit_wh = exchange.outcome.rate.unwrap_or_default().compute_energy_wh(receipt.terms.paid_wh);
+                row.delivered_wh = contact.delivered_wh.min(limit_wh);
                 // A forged payment can look like a retry, which gets the earlier receipt and no energy.
                 if let Some(garbler) = self.garbler.as_mut().filter(|_| is_forging)
                     && !garbler.receipt_hashes.insert(receipt.terms.entry_hash)
@@ -197,7 +199,8 @@ impl Driver {
         let Some(phone) = &mut self.phone else { return Ok(()) };
         let log = phone.get_directory().find_current_log(plan.charger);
         if phone.is_usable(log) {
-            match phone.plan_stop(log, plan.amount_wh, None, plan.time) {
+            let amount_wh = phone.compute_needed_credit_wh(log, plan.amount_wh, plan.time);
+            match phone.plan_stop(log, amount_wh, None, plan.time) {
                 Err(PhoneError::UnavailableCharger { .. }) => {}
                 outlook => _ = outlook?,
             }

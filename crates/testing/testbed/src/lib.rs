@@ -23,6 +23,7 @@ mod sim;
 mod site;
 mod successor_logs;
 mod tamper;
+mod tariffs;
 mod treasurer;
 mod update_observer;
 mod vouchers;

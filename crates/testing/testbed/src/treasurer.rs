@@ -52,6 +52,7 @@ pub enum OfficeCommandKind {
     /// In `sim`, makes each driver buy one top-up as a voucher. It stands for the whole run.
     SellVouchers,
     DeclareRoads(Vec<Road>),
+    AssignTariffs(Vec<cowbridge_scenario::ChargerTariff>),
     /// Declares `charger` unavailable in `times`, unless those are over or it has stopped.
     DeclareOutage {
         charger: ChargerId,
@@ -103,6 +104,7 @@ impl Treasurer {
             });
         let decisions = decision_times.map(|time| OfficeCommand { time, kind: OfficeCommandKind::AbandonBlockedLogs });
         let mut commands = Vec::from_iter(commands.iter().cloned().chain(retirements).chain(decisions));
+        commands.extend(crate::tariffs::list_tariff_commands(scenario));
         commands.sort_by_key(|command| command.time);
         let restores = scenario.faults.iter().filter(|fault| matches!(fault.kind, FaultKind::RestoreOffice { .. }));
         Self {
@@ -167,6 +169,7 @@ impl Treasurer {
                     PlanPublisher::new(office).publish_plans(plans, time)?;
                 }
                 OfficeCommandKind::DeclareRoads(roads) => office.declare_roads(roads, false, time)?,
+                OfficeCommandKind::AssignTariffs(rows) => crate::tariffs::assign_tariffs(office, rows, time)?,
                 OfficeCommandKind::ForceClosure => {
                     PlanPublisher::new(office).close_plans(true, time)?;
                     let is_plan = |later: &OfficeCommand| matches!(later.kind, OfficeCommandKind::PublishPlan { .. });

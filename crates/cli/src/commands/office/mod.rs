@@ -28,6 +28,7 @@ mod roads;
 mod serve;
 mod service_list;
 mod staff;
+mod tariff;
 mod validators;
 mod vouchers;
 
@@ -93,6 +94,9 @@ enum Command {
     /// Declare chargers unavailable from a date to a date, or list those that get no credit
     #[command(subcommand)]
     Outage(outage::Command),
+    /// Give chargers, connectors or times of day another price, and hosts their own payout rate
+    #[command(subcommand)]
+    Tariff(tariff::Command),
     /// Show or change the chargers that validate each valley's logs
     #[command(subcommand)]
     Validators(validators::Command),
@@ -173,6 +177,7 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
         Command::Releases(command) => releases::run_command(client, command)?,
         Command::Alarms => alarms::run_command(client)?,
         Command::Allowance(arguments) => allowance::run_command(client, arguments)?,
+        Command::Tariff(command) => tariff::run_command(client, command)?,
         Command::Outage(command) => outage::run_command(client, command)?,
         Command::Bank(command) => bank::run_command(client, command)?,
         Command::Staff(command) => staff::run_command(client, command)?,

@@ -180,14 +180,17 @@ fn describe_statement(statement: &Statement, csv: &CsvOption) -> anyhow::Result<
         let amount = amount_minor.zip(currency).map(|(minor, currency)| format_decimal(minor, currency.decimal_places));
         amount.unwrap_or_default()
     };
+    // A statement without a tariff has no columns for one.
+    let has_tariff = statement.sessions.iter().any(|session| session.energy_wh.is_some());
     let describe_payment = |payment: &PaymentRow| {
         let kind = payment.reason.as_ref().map_or("payment".into(), |reason| format!("made good ({reason})"));
         let (kind, amount) = (format!("{kind}, {}", payment.state), format_money(Some(payment.amount_minor)));
-        (payment.time, [kind, payment.reference.clone(), format_energy(payment.amount_wh), amount])
+        (payment.time, vec![kind, payment.reference.clone(), format_energy(payment.amount_wh), amount])
     };
     let describe_session = |session: &SessionRow| {
         let is_billed = statement.period.is_some_and(|period| session.period < period);
-        let unbilled_wh = session.spent_wh - if is_billed { session.paid_wh } else { 0 };
+        let billed_wh = if is_billed { session.paid_wh } else { 0 };
+        let energy_wh = session.compute_energy_wh(session.spent_wh) - session.compute_energy_wh(billed_wh);
         let kind = if is_billed {
             "session, less what was billed earlier"
         } else if session.duration_minutes.is_some() {
@@ -200,22 +203,29 @@ fn describe_statement(statement: &Statement, csv: &CsvOption) -> anyhow::Result<
             Some(session.cost_minor - session.billed_minor),
         );
         let cost = format_money(cost_minor.map(|minor| -minor));
-        (session.start_time, [kind.into(), receipt, format_energy(-unbilled_wh), cost])
+        let (credit, price) = (format_energy(billed_wh - session.spent_wh), format_money(session.price_minor_per_kwh));
+        (session.start_time, vec![kind.into(), receipt, credit, cost, format_energy(energy_wh), price])
     };
     let payments = statement.payments.iter().map(describe_payment);
     let mut rows = Vec::from_iter(payments.chain(statement.sessions.iter().map(describe_session)));
     rows.extend(statement.forgiven_debts.iter().map(|debt| {
         let (energy, value) = (format_energy(debt.energy_wh), format_money(Some(debt.value_minor)));
-        (debt.time, ["advance forgiven".into(), String::new(), energy, value])
+        (debt.time, vec!["advance forgiven".into(), String::new(), energy, value])
     }));
     rows.extend(statement.account_lines.iter().map(|line| {
         let (energy, amount) = (format_energy(line.energy_wh), format_money(Some(line.amount_minor)));
-        (line.time, [line.text.to_lowercase(), String::new(), energy, amount])
+        (line.time, vec![line.text.to_lowercase(), String::new(), energy, amount])
     }));
     // Sessions have whole minutes, so one may seem to precede the payment that funded it.
     rows.sort_by_key(|(time, cells)| time + 59 * i64::from(cells[0].starts_with("session")));
-    let rows = rows.into_iter().map(|(time, cells)| [format_time(time)].into_iter().chain(cells).collect()).collect();
-    let table = csv.emit_table(&Table { columns: &["time", "kind", "reference", "kwh", "amount"], rows })?;
+    let columns = &["time", "kind", "reference", "kwh", "amount", "energy_kwh", "price_per_kwh"]
+        [..if has_tariff { 7 } else { 5 }];
+    let rows = rows.into_iter().map(|(time, mut cells)| {
+        cells.insert(0, format_time(time));
+        cells.resize(columns.len(), String::new());
+        cells
+    });
+    let table = csv.emit_table(&Table { columns, rows: rows.collect() })?;
     let terms = statement.list_terms().map(|(name, amount_wh)| format!("{name}: {} kWh", format_energy(amount_wh)));
     let name = member.name.as_deref().unwrap_or("Driver");
     let mut lines = Vec::from_iter(statement.number.map(|number| format!("Statement {number}")));

@@ -4,6 +4,7 @@ mod balance;
 mod directory;
 mod plan;
 mod plug_in;
+mod price;
 mod receipts;
 mod reserve;
 mod session;
@@ -31,6 +32,8 @@ enum Command {
     /// Buy credit: write a request for the office, then apply its answer
     #[command(subcommand)]
     TopUp(top_up::Command),
+    /// Show what a charger's energy costs, as far as this wallet has heard
+    Price(price::Arguments),
     /// Connect to a charger, pay if --kwh is given, and exchange updates
     PlugIn(plug_in::Arguments),
     /// Show or stop this driver's running sessions at a charger
@@ -65,6 +68,7 @@ pub fn run_command(Arguments { directory, command }: Arguments) -> anyhow::Resul
     match command {
         Command::Init(arguments) => wallet::create_wallet(&directory, arguments),
         Command::TopUp(command) => top_up::run_command(&directory, command),
+        Command::Price(arguments) => price::run_command(&directory, arguments),
         Command::PlugIn(arguments) => plug_in::run_command(&directory, arguments),
         Command::Session(arguments) => session::run_command(&directory, arguments),
         Command::Balance(arguments) => balance::run_command(&directory, arguments),

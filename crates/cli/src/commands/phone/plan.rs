@@ -153,6 +153,7 @@ fn add_plan(phone: &mut Phone, name: &str, amount_wh: u32, stop_time: i64, json:
         format_time(stop_time - PLAN_LIFETIME_S)
     );
     let charger = find_usable_charger(phone, name)?;
+    let amount_wh = phone.compute_needed_credit_wh(charger, amount_wh, stop_time);
     let outlook = match phone.plan_stop(charger, amount_wh, Some(stop_time), time) {
         Err(PhoneError::UnavailableCharger { outage, .. }) => {
             bail!("{name} is {}; the stop is not planned", format_outage(&outage, format_time))

@@ -4,13 +4,14 @@ use std::net::SocketAddr;
 use std::process::ExitCode;
 
 use anyhow::{Context, bail};
-use cowbridge_phone::{Credit, OrderedTransfer, Phone, PhoneContact, PlugIn};
+use cowbridge_phone::{Credit, OrderedTransfer, Phone, PhoneContact, PlugIn, PriceLimit};
 use cowbridge_runtime::{CONTACT_TIMEOUT, PlugInReport, connect, get_unix_time, run_prepared_plug_in};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Peer, Refusal};
 use serde_json::{Value, json};
 
 use super::balance::{describe_credits, format_credit};
 use super::directory::PhoneDirectory;
+use super::price::format_money;
 use super::receipts::{describe_receipt, format_receipt};
 use super::voucher::{describe_vouchers, format_voucher};
 use crate::units::{format_kwh, format_time, parse_kwh};
@@ -27,6 +28,9 @@ pub struct Arguments {
     /// The connector's number, at a charger with stations
     #[arg(long, default_value_t = 0, requires = "requested_wh")]
     connector: u16,
+    /// The highest price to accept, in minor units: 60 for 0.60 [default: what `phone price` shows]
+    #[arg(long, value_name = "AMOUNT", requires = "requested_wh")]
+    max_price_minor_per_kwh: Option<u32>,
     /// The most bytes to exchange, in both directions together
     #[arg(long, value_name = "BYTES", default_value_t = DEFAULT_WINDOW_BYTES)]
     window_bytes: u32,
@@ -40,10 +44,14 @@ pub struct Arguments {
 
 /// Succeeds if a purchase got its receipt, or if a contact without a purchase was complete.
 pub fn run_command(directory: &PhoneDirectory, arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { address, requested_wh, connector, window_bytes, refresh, json } = arguments;
+    let Arguments { address, requested_wh, connector, max_price_minor_per_kwh, window_bytes, refresh, json } =
+        arguments;
     let (mut phone, time) = (directory.open_phone()?, get_unix_time());
     let plug_in = PlugIn { time, requested_wh: requested_wh.unwrap_or(0), connector, window_bytes };
     let report = visit_charger(&mut phone, address, plug_in, |contact| {
+        if let Some(price_minor_per_kwh) = max_price_minor_per_kwh {
+            contact.limit_price(PriceLimit::MinorPerKwh(price_minor_per_kwh));
+        }
         if refresh {
             contact.request_report();
         }
@@ -68,6 +76,17 @@ pub fn run_command(directory: &PhoneDirectory, arguments: Arguments) -> anyhow::
         }
         (Some(Ok(_)), None) | (None, None) => {}
         (Some(Err(_)), _) if report.outcome.peer == Some(Peer::Office) => bail!("the office sells no energy"),
+        (Some(Err(refusal @ Refusal::PriceExceeded)), _) => match report.outcome.rate {
+            Some(rate) => bail!(
+                "refused: {refusal}. It asks for {} per kWh, and nothing is paid. To accept that, add \
+                 --max-price-minor-per-kwh {}",
+                format_money(&phone, rate.price_minor_per_kwh.into()),
+                rate.price_minor_per_kwh
+            ),
+            None => {
+                bail!("refused: the charger asks for a price that is not in its tariff. Nothing is paid; try again")
+            }
+        },
         (Some(Err(refusal)), _) => {
             let advice = match refusal {
                 Refusal::ConnectorUnavailable if connector == 0 => " Name one with --connector.",
@@ -120,9 +139,10 @@ fn format_nearest_credit(phone: &Phone, credits: &[Credit]) -> String {
 fn print_text(phone: &Phone, report: &PlugInReport, requested_wh: u32, nearest_credit: &[Credit]) {
     report.outcome.vouchers.iter().for_each(|voucher| println!("{}", format_voucher(phone, voucher)));
     if let Some(Ok(receipt)) = &report.outcome.sale {
-        println!("Paid {}", format_receipt(phone, receipt));
-        if receipt.terms.paid_wh < requested_wh {
-            let missing = format_kwh(requested_wh - receipt.terms.paid_wh);
+        println!("Paid {}", format_receipt(phone, receipt, report.outcome.rate));
+        let rate = report.outcome.rate.unwrap_or_default();
+        if receipt.terms.paid_wh < rate.compute_authorization_wh(requested_wh) {
+            let missing = format_kwh(requested_wh - rate.compute_energy_wh(receipt.terms.paid_wh));
             println!("That is {missing} less than requested. {}", format_nearest_credit(phone, nearest_credit));
         }
     }
@@ -151,9 +171,10 @@ fn print_json(phone: &Phone, report: &PlugInReport, nearest_credit: &[Credit]) {
         report["destination"] = phone.get_directory().format_charger(transfer.destination).into();
         report
     };
-    let report = json!({
+    let asked_rate = report.outcome.rate.filter(|_| refusal == Some(&Refusal::PriceExceeded));
+    let mut report = json!({
         "peer": report.outcome.peer.map(|peer| format_peer(phone, peer)),
-        "receipt": receipt.map(|receipt| describe_receipt(phone, receipt)),
+        "receipt": receipt.map(|receipt| describe_receipt(phone, receipt, report.outcome.rate)),
         "refusal": refusal.map(|refusal| json!({ "cause": refusal, "message": refusal.to_string() })),
         "nearest_credit": describe_credits(phone, nearest_credit),
         "transfers": Value::from_iter(report.outcome.transfers.iter().map(describe_transfer)),
@@ -166,5 +187,8 @@ fn print_json(phone: &Phone, report: &PlugInReport, nearest_credit: &[Credit]) {
         "receipt_latency_ms": report.receipt_latency.map(|latency| latency.as_secs_f64() * 1e3),
         "duration_ms": report.duration.as_secs_f64() * 1e3,
     });
+    if let Some(rate) = asked_rate {
+        report["refusal"]["rate"] = json!(rate);
+    }
     println!("{report:#}");
 }

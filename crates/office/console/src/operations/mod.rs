@@ -17,6 +17,7 @@ pub mod prices;
 pub mod recovery;
 pub mod roads;
 pub mod staff;
+pub mod tariffs;
 pub mod transfers;
 pub mod vouchers;
 
@@ -102,6 +103,12 @@ pub const OPERATIONS: &[&Operation] = &[
     &staff::CHANGE_PASSWORD,
     &staff::RESET_PASSWORD,
     &staff::SET_ROLE,
+    &tariffs::ASSIGN_TARIFF,
+    &tariffs::IMPORT_HOST_RATES,
+    &tariffs::IMPORT_TARIFFS,
+    &tariffs::SET_HOST_RATE,
+    &tariffs::SET_TARIFF,
+    &tariffs::WITHDRAW_TARIFF,
     &transfers::CONFIRM_ORDER,
     &transfers::CREATE_PAYMENT_FILE,
     &transfers::MARK_PAID,

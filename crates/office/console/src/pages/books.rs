@@ -198,6 +198,7 @@ pub fn render_prices(view: &View) -> anyhow::Result<Page> {
             ))
             p.note { "A kWh keeps the price at which it was bought. A sale keeps the payout rate of its time." }
         }
+        @if !tariffs.is_empty() { (crate::operations::tariffs::render_tariffs(view)?) }
     };
     Ok(Page::new("Prices", body).with_actions(SET_PRICE.render_button(view, &[])))
 }

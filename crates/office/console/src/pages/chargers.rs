@@ -100,6 +100,7 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
         }
         (super::service::render_charger_problems(view, &charger.name)?)
         (render_outages(view, Some(&charger.name))?)
+        (crate::operations::tariffs::render_charger_tariffs(view, &charger.name)?)
         @if !details.former_tenures.is_empty() {
             section #tenures { h2 { "Former hosts" } (render_tenures(view, &details)) }
         }
@@ -107,7 +108,8 @@ pub fn render_charger(view: &View) -> anyhow::Result<Page> {
             section #misdated {
                 h2 { "Impossible dates" }
                 p {
-                    "Sales are dated before credit that the charger had received, or after their arrival at the office. \
+                    "Sales are dated before credit that the charger had received, or after their arrival at the office, \
+                     or have a price that the charger's tariff does not have at their date. \
                      A date selects the payout rate, so check the charger's clock before you pay its host."
                 }
                 (render_facts! { "Withheld payout" => render_withheld_payout(view, &details) })

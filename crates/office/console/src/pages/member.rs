@@ -282,7 +282,7 @@ fn render_sessions(view: &View, history: &MemberHistory, sessions: &[&SessionRow
             format_time(session.start_time),
             render_receipt_link(&session.charger, session.sequence, &history.final_statement.member.format_key()),
             state.render_badge(),
-            state.qualify_amount(format_kwh(session.spent_wh)),
+            state.qualify_amount(format_kwh(session.compute_energy_wh(session.spent_wh))),
             state.qualify_amount(view.format_money(session.cost_minor))
         ]
     });

@@ -66,8 +66,11 @@ struct KnownSession {
     is_payment_final: bool,
     driver: DriverId,
     start_time: i64,
+    /// Both are energy.
     paid_wh: i64,
     spent_wh: i64,
+    /// The tariff's price, and the credit that `spent_wh` has taken.
+    tariff_terms: Option<(u32, i64)>,
     duration_minutes: Option<u32>,
     /// `None` for a pending session that is not expected to be billed, and while the office is busy.
     cost_minor: Option<i64>,
@@ -93,15 +96,18 @@ fn find_session(view: &View, key: &SessionKey) -> anyhow::Result<Option<KnownSes
             is_payment_final,
             driver,
             start_time: row.start_time,
-            paid_wh: row.paid_wh,
-            spent_wh: row.spent_wh,
+            paid_wh: row.compute_energy_wh(row.paid_wh),
+            spent_wh: row.compute_energy_wh(row.spent_wh),
+            tariff_terms: row.tariff_price_minor_per_kwh.map(|price| (price, row.spent_wh)),
             duration_minutes: row.duration_minutes,
             cost_minor: Some(row.cost_minor),
         }));
     }
-    Ok(pending.map(|&PendingSession { start_time, paid_wh, returned_wh, duration_minutes, .. }| {
+    Ok(pending.map(|&PendingSession { start_time, paid_wh, returned_wh, duration_minutes, terms, .. }| {
         let state = if returned_wh.is_some() { SessionState::Pending } else { SessionState::Unclosed };
-        let [paid_wh, spent_wh] = [paid_wh, paid_wh - returned_wh.unwrap_or(0)].map(i64::from);
+        let debit_wh = paid_wh - returned_wh.unwrap_or(0);
+        let [paid_wh, spent_wh] =
+            [paid_wh, debit_wh].map(|it| terms.rate.unwrap_or_default().compute_energy_wh(it).into());
         KnownSession {
             state,
             is_payment_final,
@@ -109,6 +115,7 @@ fn find_session(view: &View, key: &SessionKey) -> anyhow::Result<Option<KnownSes
             start_time,
             paid_wh,
             spent_wh,
+            tariff_terms: terms.rate.map(|rate| (rate.price_minor_per_kwh, debit_wh.into())),
             duration_minutes,
             cost_minor: None,
         }
@@ -120,6 +127,9 @@ fn render_session(view: &View, key: &SessionKey, session: &KnownSession) -> Mark
         .duration_minutes
         .map(|minutes| format!("{} in {}", format_kwh(session.spent_wh), format_duration(60 * i64::from(minutes))));
     let cost = session.cost_minor.map(|cost_minor| session.state.qualify_amount(view.format_money(cost_minor)));
+    let tariff = session.tariff_terms.map(|(price, debit_wh)| {
+        format!("{} per kWh, paid with {} of credit", view.format_money(price.into()), format_kwh(debit_wh))
+    });
     render_facts! {
         "Member" => render_driver(view, session.driver),
         "Charger" => render_charger_link(&key.charger),
@@ -127,6 +137,7 @@ fn render_session(view: &View, key: &SessionKey, session: &KnownSession) -> Mark
         "State" => session.state.render_badge(),
         "Paid at plug-in" => format_kwh(session.paid_wh),
         "Delivered" => delivery.as_deref().unwrap_or("not known"),
+        "Tariff" => tariff.unwrap_or_default(),
         "Cost" => cost.unwrap_or_default(),
     }
 }

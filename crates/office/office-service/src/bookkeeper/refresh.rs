@@ -19,6 +19,8 @@ impl Bookkeeper {
             books.store_records(time)?;
             books.refresh_chargers(time)?;
             Tenures::new(&books.treasury).apply_records(&books.office)?;
+            cowbridge_treasury::SaleTermIndex::new(&books.treasury)
+                .apply_host_payouts(books.office.get_node().get_replica().get_directory(), time)?;
             Payouts::new(&books.treasury).withhold_unpaid_payouts(time)?;
             LateSaleIndex::new(&books.treasury)
                 .store_late_entries(LateSales::new(&mut books.office).list_late_entries()?)?;

@@ -45,6 +45,7 @@ mod service_list;
 mod simulated_bank;
 mod snapshots;
 mod status_reports;
+mod tariffs;
 mod validators;
 mod vouchers;
 mod waiting_times;

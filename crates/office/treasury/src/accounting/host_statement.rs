@@ -132,7 +132,8 @@ impl<'a> HostStatements<'a> {
     /// The keys are the `charger` and `payee` of `host_payouts`.
     fn load_payout_terms(self, period: u32) -> Result<BTreeMap<(ChargerId, Option<String>), PayoutTerms>> {
         let sql = "SELECT charger, coalesce(former_payee, payee), reference, coalesce(vat_basis_points, 0),
-                          coalesce(sum(earnings.sold_wh * payout_minor_per_kwh), 0) AS thousandths
+                          coalesce(sum((earnings.sold_wh - signed_wh) * payout_minor_per_kwh + signed_thousandths), 0)
+                              AS thousandths
                    FROM earnings JOIN payouts USING (period, charger) LEFT JOIN tariffs ON id = tariff WHERE period = ?
                    GROUP BY 1, 2, tariff, reference HAVING thousandths != 0 OR sum(earnings.correction_minor) != 0
                    ORDER BY effective_time";

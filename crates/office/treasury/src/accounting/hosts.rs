@@ -6,8 +6,9 @@ use cowbridge_office::{HostEvent, HostEventKind};
 use cowbridge_protocol::ChargerId;
 use serde::{Deserialize, Serialize};
 
+use crate::accounting::sale_terms::TariffAmounts;
 use crate::accounting::sales::Session;
-use crate::{Basis, Periods, Result, Tenure, Tenures, Treasury};
+use crate::{Basis, Periods, Result, SaleTermIndex, Tenure, Tenures, Treasury};
 
 #[derive(Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub struct HostChange {
@@ -153,9 +154,12 @@ impl<'a> Hosts<'a> {
                 let hosts = &hosts[..hosts.partition_point(|host| host.charger == session.charger)];
                 let Some(payee) = self.find_payee(hosts, session, session_count == 0)? else { continue };
                 let sold_wh = session_count * i64::from(session.paid_wh) - i64::from(session.returned_wh.unwrap_or(0));
+                let TariffAmounts { energy_offset_wh, signed_wh, signed_thousandths } =
+                    SaleTermIndex::new(self.treasury).load_amounts(session, session_count == 0)?;
+                let sold_wh = sold_wh + energy_offset_wh;
                 self.treasury.execute(
-                    "INSERT INTO former_host_earnings SELECT period, ?, ?, ?, NULL, ?, ?, 0, 0 FROM open_period",
-                    (session.charger, payee, session.tariff, session_count, sold_wh),
+                    "INSERT INTO former_host_earnings SELECT period, ?, ?, ?, NULL, ?, ?, 0, 0, ?, ? FROM open_period",
+                    (session.charger, payee, session.tariff, session_count, sold_wh, signed_wh, signed_thousandths),
                 )?;
             }
         }
@@ -234,7 +238,7 @@ impl<'a> Hosts<'a> {
             remainder_minor -= share_minor;
             shares.push((payee, share_minor));
         }
-        let sql = "INSERT INTO former_host_earnings SELECT period, charger, ?2, NULL, NULL, 0, 0, 0, ?3
+        let sql = "INSERT INTO former_host_earnings SELECT period, charger, ?2, NULL, NULL, 0, 0, 0, ?3, 0, 0
                    FROM open_period, chargers JOIN sites USING (name) WHERE charger = ?1 AND payee != ?2 AND ?3 != 0";
         shares.into_iter().try_for_each(|(payee, minor)| self.treasury.execute(sql, (charger, payee, minor)).map(drop))
     }

@@ -21,6 +21,7 @@ pub(crate) mod position_inputs;
 pub(crate) mod positions;
 pub(crate) mod projection;
 pub(crate) mod reversals;
+pub(crate) mod sale_terms;
 pub(crate) mod sales;
 pub(crate) mod surplus;
 pub(crate) mod tenures;

@@ -29,10 +29,12 @@ impl<'a> Projections<'a> {
         let find_booked =
             |key| self.treasury.find_row::<Session>("SELECT * FROM sessions WHERE charger = ? AND sequence = ?", key);
         for &(charger, ref sales) in sales {
-            for &PendingSession { sequence, driver, start_time, paid_wh, returned_wh, duration_minutes, .. } in
-                &sales.sessions
+            for &PendingSession {
+                sequence, driver, start_time, paid_wh, returned_wh, duration_minutes, terms, ..
+            } in &sales.sessions
             {
                 if find_booked((charger, sequence))?.is_none() {
+                    crate::SaleTermIndex::new(self.treasury).store_terms(charger, sequence, &terms)?;
                     let tariff = tariffs.find_session_id(start_time, time);
                     sessions.push(Session {
                         charger,

@@ -285,6 +285,7 @@ impl<'a> Sales<'a> {
         crate::Tenures::new(self.treasury).estimate_positions(sessions, time)?;
         Hosts::new(self.treasury).attribute_sales(sessions, late_closes)?;
         self.value_sales(sessions, late_closes, time)?;
+        crate::SaleTermIndex::new(self.treasury).book_sales(sessions, late_closes)?;
         Payouts::new(self.treasury).accrue_payouts(time)
     }
 

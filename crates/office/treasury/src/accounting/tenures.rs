@@ -232,9 +232,10 @@ impl<'a> Tenures<'a> {
                 let Some(former_payee) = former_payee else { return Ok(()) };
                 treasury.execute(
                     "INSERT INTO former_host_earnings
-                     SELECT ?1, ?2, ?3, tariff, reference, sum(session_count), sum(sold_wh), sum(correction_minor), sum(released_minor)
+                     SELECT ?1, ?2, ?3, tariff, reference, sum(session_count), sum(sold_wh), sum(correction_minor), sum(released_minor),
+                            sum(signed_wh), sum(signed_thousandths)
                      FROM earnings WHERE period = ?1 AND charger = ?2 AND former_payee IS NULL GROUP BY tariff, reference
-                     HAVING sum(session_count) OR sum(sold_wh) OR sum(correction_minor) OR sum(released_minor)",
+                     HAVING sum(session_count) OR sum(sold_wh) OR sum(correction_minor) OR sum(released_minor) OR sum(signed_thousandths)",
                     (period, charger, &former_payee),
                 )?;
                 former_payee
@@ -305,7 +306,7 @@ impl<'a> Tenures<'a> {
                     "SELECT payee FROM replaced_payees WHERE former_host = ? AND correction_time >= ? ORDER BY time";
                 let payee = self.treasury.find_row(sql, (tenure.id, time))?.unwrap_or_else(|| tenure.payee.clone());
                 let sql =
-                    "INSERT INTO former_host_earnings SELECT period, charger, ?, NULL, reference, 0, 0, amount_minor, 0
+                    "INSERT INTO former_host_earnings SELECT period, charger, ?, NULL, reference, 0, 0, amount_minor, 0, 0, 0
                            FROM payout_corrections WHERE period IN open_period AND charger = ? AND reference = ?";
                 self.treasury.execute(sql, (payee, charger, reference))?;
             }

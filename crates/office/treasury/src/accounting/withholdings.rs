@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, compute_host_earnings};
 
 use crate::accounting::hosts::Hosts;
 use crate::accounting::payouts::PAYABLES_SQL;
 use crate::accounting::sales::Session;
-use crate::{Account, Journal, Payable, Prices, Result, Treasury};
+use crate::{Account, Journal, Payable, Prices, Result, SaleTermIndex, Treasury};
 
 /// Marks a payable that returns a close which a transfer has deducted. It is never withheld.
 const REIMBURSEMENT_REFERENCE: &str = "deducted close";
@@ -140,9 +140,11 @@ impl<'a> Withholdings<'a> {
                                          WHERE period > sessions.period AND charger = ?1 ORDER BY rowid LIMIT 1), 1)
                        FROM sessions WHERE charger = ?1 AND sequence = ?2";
             let is_withheld: bool = self.treasury.query_row(sql, (share.charger, session.sequence, &payee))?;
-            let payout_minor_per_kwh = i64::from(tariffs.get_by_id(session.tariff).payout_minor_per_kwh);
-            sums_thousandths[usize::from(is_withheld)] +=
-                i64::from(session.returned_wh.unwrap_or(0)) * payout_minor_per_kwh;
+            let terms = SaleTermIndex::new(self.treasury).load_terms(&session)?;
+            let base_payout_minor_per_kwh = tariffs.get_by_id(session.tariff).payout_minor_per_kwh;
+            let [paid, kept] = [session.paid_wh, session.paid_wh - session.returned_wh.unwrap_or(0)]
+                .map(|debit_wh| compute_host_earnings(debit_wh, &terms, base_payout_minor_per_kwh));
+            sums_thousandths[usize::from(is_withheld)] += paid.payout_thousandths - kept.payout_thousandths;
         }
         let [paid_minor, withheld_minor] = sums_thousandths.map(|thousandths| -((thousandths + 500) / 1_000));
         Ok(LateCloses { paid_minor, withheld_minor })

@@ -39,6 +39,7 @@ pub(crate) const VERSION_5_FILES: &[&str] = &[
     include_str!("schema/version_5/recovery.sql"),
     include_str!("schema/version_5/members.sql"),
     include_str!("schema/version_5/vouchers.sql"),
+    include_str!("schema/version_5/tariffs.sql"),
 ];
 
 /// Triggers refuse to update or delete their rows.

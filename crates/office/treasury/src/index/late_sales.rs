@@ -114,6 +114,10 @@ impl<'a> LateSaleIndex<'a> {
         }
         for LateSale { charger, session, is_authorized } in sales {
             let PendingSession { sequence, driver, start_time, paid_wh, returned_wh, duration_minutes, .. } = session;
+            let sql = "SELECT EXISTS (SELECT 1 FROM late_sales WHERE charger = ? AND sequence = ?)";
+            if !self.treasury.query_row::<bool>(sql, (charger, sequence))? {
+                crate::SaleTermIndex::new(self.treasury).store_terms(charger, sequence, &session.terms)?;
+            }
             self.treasury.execute(
                 "INSERT INTO late_sales VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, 'open') ON CONFLICT DO UPDATE
                  SET returned_wh = coalesce(returned_wh, ?6), duration_minutes = coalesce(duration_minutes, ?7),

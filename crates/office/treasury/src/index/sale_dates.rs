@@ -27,6 +27,12 @@ impl<'a> DateChecker<'a> {
         Ok(Self { treasury, office, present: NetworkReports::new(treasury).bound_time(time)?, citation_times })
     }
 
+    /// Withholds the charger's payout for the open period.
+    pub fn mark_sale(&self, charger: ChargerId, sequence: u32) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO misdated_sales SELECT ?, period, ? FROM open_period";
+        self.treasury.execute(sql, (charger, sequence)).map(drop)
+    }
+
     /// `entry_time` is by the charger's clock.
     pub fn check_posting(
         &mut self,
@@ -50,8 +56,7 @@ impl<'a> DateChecker<'a> {
                 if !(citation_time - CLOCK_TOLERANCE_S..=self.present.end() + CLOCK_TOLERANCE_S)
                     .contains(&entry_time) =>
             {
-                let sql = "INSERT OR IGNORE INTO misdated_sales SELECT ?, period, ? FROM open_period";
-                self.treasury.execute(sql, (charger, sequence))?;
+                self.mark_sale(charger, sequence)?;
             }
             _ => {}
         }

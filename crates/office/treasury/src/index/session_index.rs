@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use cowbridge_ledger::{LogState, Posting, PostingKind};
-use cowbridge_node::Replica;
+use cowbridge_node::{RateReader, Replica};
 use cowbridge_office::{Office, OfficeError};
 use cowbridge_protocol::{ChargerId, DriverId};
 use serde::Deserialize;
@@ -12,7 +12,7 @@ use serde::Deserialize;
 use crate::accounting::money::Tariffs;
 use crate::accounting::sales::Session;
 use crate::index::sale_dates::DateChecker;
-use crate::{DAY_S, LateSaleIndex, Prices, Result, Sales, Treasury};
+use crate::{DAY_S, LateSaleIndex, Prices, Result, SaleTermIndex, Sales, Treasury};
 
 /// Bounds the rows that a wrong clock can add to the histogram.
 const MAX_LAG_HOURS: i64 = 30 * 24;
@@ -157,6 +157,15 @@ impl<'a> SessionIndex<'a> {
                 continue;
             }
             begin_log(charger.to_index(), replica.count_logs() as usize);
+            let charger_tariffs = replica.get_directory().get_charger_tariffs(charger);
+            let (mut rates, resolve_terms) = (RateReader::new(replica, charger), charger_tariffs.resolve_terms());
+            let mut store_terms = |EntryLocation { sequence, time, .. }, dates: &DateChecker| {
+                let id = rates.read_rate_id(sequence).map_err(|_| OfficeError::LedgerIncomplete { log_count: 1 })?;
+                if !charger_tariffs.is_plausible_selection(id, time) {
+                    dates.mark_sale(charger, sequence)?;
+                }
+                SaleTermIndex::new(self.treasury).store_terms(charger, sequence, &resolve_terms(id, time))
+            };
             let is_replayed = replica.replay_final_entries(Arc::make_mut(state), |entry| {
                 let entry_time = start_time + 60 * i64::from(entry.state.get_minute());
                 let location = EntryLocation { charger, sequence: entry.sequence, time: entry_time };
@@ -171,6 +180,9 @@ impl<'a> SessionIndex<'a> {
                     result = entry.postings.iter().filter(|posting| !is_booked_as_late_sale(posting)).try_for_each(
                         |posting| {
                             dates.check_posting(charger, entry.sequence, entry_time, &posting.kind)?;
+                            if matches!(posting.kind, PostingKind::Payment { .. }) {
+                                store_terms(location, &dates)?;
+                            }
                             postings.add_posting(self.treasury, &tariffs, location, posting, time)
                         },
                     );

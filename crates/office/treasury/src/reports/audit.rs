@@ -151,9 +151,13 @@ impl<'a> Auditor<'a> {
                          WHERE period IN open_period AND kind = 'payment' AND credit IN ('uncollected_credit', 'chargebacks')
                          GROUP BY reference) USING (reference)
                    WHERE amount_minor != posted_minor";
+        let [computed, stored] = crate::SaleTermIndex::new(self.treasury).recompute_totals()?;
+        let priced = list_different_keys([&computed, &stored]).into_iter();
+        let priced = priced.map(|(charger, tariff)| format!("charger={charger}, tariff={tariff}"));
         let discrepancies = [
             describe_damage("sessions", "driver_totals", drivers.collect()),
             describe_damage("charger_totals", "sessions", chargers.collect()),
+            describe_damage("tariff_totals", "sessions", priced.collect()),
             describe_damage("payments", "the journal", self.treasury.query_rows(sql, [])?),
             describe_damage("journal", "account_totals", self.treasury.query_rows(DIFFERENT_ACCOUNTS_SQL, [])?),
             describe_damage("credit", "the members' positions", self.list_different_members()?),

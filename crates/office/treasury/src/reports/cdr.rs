@@ -85,12 +85,14 @@ fn round_number(value: f64) -> f64 {
 }
 
 fn build_cdr(session: &SessionRow, site: &Site, currency: &Currency, operator: &CdrOperator) -> Result<Value> {
-    let (duration_minutes, energy_kwh) = (session.duration_minutes.unwrap_or(0), session.spent_wh as f64 / 1e3);
+    let (duration_minutes, energy_kwh) =
+        (session.duration_minutes.unwrap_or(0), session.compute_energy_wh(session.spent_wh) as f64 / 1e3);
     let [start, end] = [0, duration_minutes].map(|minutes| format_time(session.start_time + 60 * i64::from(minutes)));
     let vat_basis_points = session.vat_basis_points.or(operator.vat_basis_points).ok_or(TreasuryError::NoVatRate)?;
     let gross_factor = 1.0 + f64::from(vat_basis_points) / 1e4;
-    let cost = session.cost_minor as f64 / 10_f64.powi(currency.decimal_places as i32);
-    Ok(json!({
+    let convert_amount = |amount_minor: i64| amount_minor as f64 / 10_f64.powi(currency.decimal_places as i32);
+    let cost = convert_amount(session.cost_minor);
+    let mut cdr = json!({
         "country_code": operator.country_code,
         "party_id": operator.party_id,
         "id": format!("{}-{}", site.charger, session.sequence),
@@ -111,7 +113,26 @@ fn build_cdr(session: &SessionRow, site: &Site, currency: &Currency, operator: &
         "total_energy": energy_kwh,
         "total_time": round_number(f64::from(duration_minutes) / 60.0),
         "last_updated": end,
-    }))
+    });
+    if let Some(price_minor_per_kwh) = session.get_rate().and(session.price_minor_per_kwh) {
+        let id = format!("{price_minor_per_kwh}-{vat_basis_points}");
+        let component = json!({
+            "type": "ENERGY",
+            "price": round_number(convert_amount(price_minor_per_kwh) / gross_factor),
+            "vat": f64::from(vat_basis_points) / 1e2,
+            "step_size": 1,
+        });
+        cdr["tariffs"] = json!([{
+            "country_code": operator.country_code,
+            "party_id": operator.party_id,
+            "id": id,
+            "currency": currency.code,
+            "elements": [{ "price_components": [component] }],
+            "last_updated": start,
+        }]);
+        cdr["charging_periods"][0]["tariff_id"] = id.into();
+    }
+    Ok(cdr)
 }
 
 #[derive(Clone, Copy)]
@@ -143,9 +164,10 @@ impl<'a> CdrExporter<'a> {
             let sql = format!("{SESSIONS_SQL} WHERE +close_period = ?1 ORDER BY sessions.charger, sequence");
     self.treasury.visit_rows(&sql, [period; 2], |session: SessionRow| {
                 writeln!(output, "{}", if summary.record_count == 0 { "" } else { "," })?;
+                let session = session.apply_rate();
                 let cdr = build_cdr(&session, sites[session.charger.as_str()], &currency, operator)?;
                 (summary.record_count, summary.energy_wh) =
-                    (summary.record_count + 1, summary.energy_wh + session.spent_wh);
+                    (summary.record_count + 1, summary.energy_wh + session.compute_energy_wh(session.spent_wh));
                 Ok(serde_json::to_writer(&mut *output, &cdr).map_err(io::Error::from)?)
             })?;
             writeln!(output, "\n]")?;

@@ -28,6 +28,13 @@ pub struct BookedSession {
     pub vat_minor: i64,
     pub vat_basis_points: Option<u32>,
     pub price_minor_per_kwh: Option<i64>,
+    /// With `base_price_minor_per_kwh`, the rate of a session under a tariff. The other fields are then for credit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[ts(optional)]
+    pub tariff_price_minor_per_kwh: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[ts(optional)]
+    pub base_price_minor_per_kwh: Option<u32>,
     /// What the payment has taken, until the close is final.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[ts(optional)]
@@ -218,8 +225,9 @@ impl<'a> MemberAccounts<'a> {
             "SELECT charger, sequence, period, start_time AS time, paid_wh AS paidWh, paid_wh - returned_wh AS deliveredWh,
                     cost_minor - returned_minor AS amountMinor, vat_minor - returned_vat_minor AS vatMinor,
                     vat_basis_points AS vatBasisPoints,
-                    coalesce(closed_price_minor_per_kwh, sessions.price_minor_per_kwh) AS priceMinorPerKwh
-             FROM sessions LEFT JOIN tariffs ON id = tariff
+                    coalesce(closed_price_minor_per_kwh, sessions.price_minor_per_kwh) AS priceMinorPerKwh,
+                    tariff_price_minor_per_kwh AS tariffPriceMinorPerKwh, base_price_minor_per_kwh AS basePriceMinorPerKwh
+             FROM sessions LEFT JOIN sale_terms USING (charger, sequence) LEFT JOIN tariffs ON id = tariff
              WHERE period IN (SELECT period FROM all_periods) AND driver = ?",
             [driver],
         )?;

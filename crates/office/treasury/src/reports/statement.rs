@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use cowbridge_protocol::{DriverId, RecordNumber};
+use cowbridge_protocol::{DriverId, Rate, RecordNumber};
 use serde::{Deserialize, Serialize};
 
+use crate::accounting::money::scale_rounded;
 use crate::accounting::payments::INSTANT_SQL;
+use crate::accounting::sale_terms::build_rate;
 use crate::reports::account_lines::list_account_lines;
 use crate::{
     AccountLine, Currency, ForgivenDebt, ForgivenDebts, HostStatements, MemberRow, Members, Organization, Periods,
@@ -45,9 +47,16 @@ pub struct SessionRow {
     /// By the charger's clock.
     pub start_time: i64,
     pub paid_wh: i64,
-    /// The payment, less what a final close has returned.
+    /// The payment, less what a final close has returned. Both are credit.
     pub spent_wh: i64,
-    /// What the energy was bought for. `None` until a price is set.
+    /// The energy of `spent_wh`. This and the next two are set only for a session under a tariff.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub energy_wh: Option<i64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tariff_price_minor_per_kwh: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_price_minor_per_kwh: Option<u32>,
+    /// What the credit for a kWh of energy was bought for. `None` until a price is set.
     pub price_minor_per_kwh: Option<i64>,
     /// The cost of `spent_wh`, with the VAT that it includes.
     pub cost_minor: i64,
@@ -59,6 +68,24 @@ pub struct SessionRow {
     /// `None` until the close is final.
     pub duration_minutes: Option<u32>,
     pub period: u32,
+}
+
+impl SessionRow {
+    pub fn get_rate(&self) -> Option<Rate> {
+        build_rate(self.tariff_price_minor_per_kwh, self.base_price_minor_per_kwh)
+    }
+
+    /// Returns the energy that `debit_wh` of credit have bought in this session.
+    pub fn compute_energy_wh(&self, debit_wh: i64) -> i64 {
+        self.get_rate().map_or(debit_wh, |rate| rate.compute_energy_wh(debit_wh as u32).into())
+    }
+
+    /// Completes a row of [`SESSIONS_SQL`], whose price is that of a kWh of credit.
+    pub(crate) fn apply_rate(self) -> Self {
+        let Some(Rate { price_minor_per_kwh: price, base_minor_per_kwh: base }) = self.get_rate() else { return self };
+        let price_minor_per_kwh = self.price_minor_per_kwh.map(|it| scale_rounded(it, price.into(), base.into()));
+        Self { energy_wh: Some(self.compute_energy_wh(self.spent_wh)), price_minor_per_kwh, ..self }
+    }
 }
 
 /// The sum of what is billed at one rate.
@@ -128,8 +155,9 @@ pub(crate) const SESSIONS_SQL: &str = "SELECT name AS charger, sequence, driver,
     cost_minor - iif(close_period <= ?2, returned_minor, 0) AS cost_minor,
     vat_minor - iif(close_period <= ?2, returned_vat_minor, 0) AS vat_minor, vat_basis_points,
     iif(period < ?1, cost_minor, 0) AS billed_minor, iif(period < ?1, vat_minor, 0) AS billed_vat_minor,
-    iif(close_period <= ?2, duration_minutes, NULL) AS duration_minutes, period
-    FROM sessions JOIN chargers USING (charger) LEFT JOIN tariffs ON id = tariff";
+    iif(close_period <= ?2, duration_minutes, NULL) AS duration_minutes, period, tariff_price_minor_per_kwh,
+    base_price_minor_per_kwh FROM sessions LEFT JOIN sale_terms USING (charger, sequence)
+    JOIN chargers USING (charger) LEFT JOIN tariffs ON id = tariff";
 
 fn sum_vat_lines(sessions: &[SessionRow]) -> Vec<VatLine> {
     let mut lines = BTreeMap::new();
@@ -156,7 +184,9 @@ impl<'a> Statements<'a> {
     /// Returns the final payment that a receipt names.
     pub fn find_session(self, charger: &str, sequence: u32) -> Result<Option<SessionRow>> {
         let condition = "sessions.charger = (SELECT charger FROM chargers WHERE name = ?3) AND sequence = ?4";
-        self.treasury.find_row(&format!("{SESSIONS_SQL} WHERE {condition}"), (0, u32::MAX, charger, sequence))
+        let row =
+            self.treasury.find_row(&format!("{SESSIONS_SQL} WHERE {condition}"), (0, u32::MAX, charger, sequence))?;
+        Ok(row.map(SessionRow::apply_rate))
     }
 
     /// With `period`, lists only the payments, grants and sessions that were booked or changed in it.
@@ -217,7 +247,8 @@ impl<'a> Statements<'a> {
              UNION ALL {SESSIONS_SQL} WHERE driver = ?3 AND close_period = ?1 AND close_period > period
              ORDER BY start_time, sequence, charger"
         );
-        self.treasury.query_rows(&sql, (first_period, last_period, driver))
+        let rows = self.treasury.query_rows(&sql, (first_period, last_period, driver))?;
+        Ok(rows.into_iter().map(SessionRow::apply_rate).collect())
     }
 
     fn list_payment_rows(self, member: &MemberRow, first_period: u32, last_period: u32) -> Result<Vec<PaymentRow>> {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use cowbridge_ids::ChargerId;
 
 use super::Findings;
+use super::tariffs::{PriceBounds, check_prices};
 use crate::record::{ADVANCE_OPERATION, Balance, GrantKind, LedgerRow, PAYMENT_OPERATION, REPAYMENT_OPERATION};
 use crate::run::{Run, sum_debits};
 
@@ -60,6 +61,7 @@ fn check_deliveries(run: &Run, findings: &mut Findings) {
     topups.sort_by_key(|grant| grant.time);
     let mut topups = topups.into_iter().peekable();
     let mut remaining_wh = vec![0; run.caps_wh.len()];
+    let bounds = PriceBounds::new(run.scenario);
     let mut delivered_by_payment: HashMap<(ChargerId, u64, u32), i64> = HashMap::new();
     for plug_in in &run.record.plug_ins {
         while let Some(grant) = topups.next_if(|grant| grant.time <= plug_in.time) {
@@ -73,14 +75,15 @@ fn check_deliveries(run: &Run, findings: &mut Findings) {
         let advances =
             entry.iter().filter(|row| row.operation == ADVANCE_OPERATION && row.driver == Some(plug_in.driver));
         let advanced_wh: i64 = advances.map(|row| row.get_debt_change_wh()).sum();
-        *remaining_wh -= (i64::from(plug_in.delivered_wh) - advanced_wh).max(0);
+        let debit_wh = bounds.compute_min_debit_wh(plug_in.charger, plug_in.delivered_wh, plug_in.time);
+        *remaining_wh -= (debit_wh - advanced_wh).max(0);
         findings.require(*remaining_wh >= 0, || {
             format!("{} delivers {} Wh more than was granted so far", run.describe_plug_in(plug_in), -*remaining_wh)
         });
         let Some(receipt) = plug_in.get_receipt() else { continue };
         // A replayed request returns the same receipt, and must not start a second delivery.
         let delivered_wh = delivered_by_payment.entry((plug_in.charger, receipt.sequence, plug_in.driver)).or_default();
-        *delivered_wh += i64::from(plug_in.delivered_wh);
+        *delivered_wh += debit_wh;
         let paid_wh = (entry.iter())
             .filter(|row| row.operation == PAYMENT_OPERATION && row.driver == Some(plug_in.driver))
             .map(|row| row.debit_wh)
@@ -95,10 +98,12 @@ fn check_deliveries(run: &Run, findings: &mut Findings) {
 
 /// Receipts are no bound here: a contact can fail after its authorization was sent.
 pub fn check_authorizations(run: &Run, findings: &mut Findings) {
+    let bounds = PriceBounds::new(run.scenario);
+    check_prices(run, &bounds, findings);
     let mut requested_wh = vec![HashMap::<u32, u64>::new(); run.logs.len()];
     for contact in run.scenario.contacts.iter().filter(|contact| contact.requested_wh > 0) {
         *requested_wh[contact.charger].entry(contact.driver).or_default() +=
-            u64::from(contact.requested_wh).next_multiple_of(PAYMENT_STEP_WH);
+            bounds.compute_max_debit_wh(contact).next_multiple_of(PAYMENT_STEP_WH);
     }
     for (charger, log) in run.extended_logs.iter().enumerate() {
         let mut debits_wh: BTreeMap<u32, u64> = BTreeMap::new();

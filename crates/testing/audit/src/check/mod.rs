@@ -7,6 +7,7 @@ mod convergence;
 mod credit;
 mod proofs;
 mod receipts;
+mod tariffs;
 mod vouchers;
 
 use std::fmt;

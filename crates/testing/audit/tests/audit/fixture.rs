@@ -60,6 +60,7 @@ pub fn build_run() -> (Scenario, RunRecord) {
     let build_charger =
         |index| Charger { id: format!("C{index}"), valley: "V".into(), latitude: None, longitude: None };
     let scenario = Scenario {
+        tariffs: Vec::new(),
         online_contacts: Vec::new(),
         roads: Vec::new(),
         chargers: (0..5).map(build_charger).collect(),

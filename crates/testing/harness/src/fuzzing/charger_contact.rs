@@ -79,8 +79,12 @@ impl Run {
             (Founding::get_default(), &mut self.machine.charger, DriverId(generate_number(input)?));
         let generate_orders =
             |input: &mut Unstructured| generate_list(input, 3, |input| Ok(founding.sign_order(generate_order(input)?)));
-        let messages =
-            [Message::Records(generate_record_runs(input)?), phone.build_customer(driver, input.arbitrary()?)];
+        let mut messages =
+            vec![Message::Records(generate_record_runs(input)?), phone.build_customer(driver, input.arbitrary()?)];
+        if input.ratio(1, 4)? {
+            let numbers = generate_list(input, 4, |input| Ok(generate_number(input)?.into()))?;
+            messages.insert(1, Message::KnownTariffs(numbers));
+        }
         let Some(Message::Offer(offer)) = phone.exchange(charger, &messages).unwrap_or_default().pop() else {
             return Ok(());
         };

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use arbitrary::{Result, Unstructured};
 use cowbridge_ledger::Citations;
 use cowbridge_phone::{Phone, PlugIn};
-use cowbridge_protocol::{ChannelLink, ChargerId, DriverId, Receipt, ReceiptTerms, count_steps};
+use cowbridge_protocol::{ChannelLink, ChargerId, DriverId, Rate, RateId, Receipt, ReceiptTerms, count_steps};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{
-    ChannelOffer, ContactError, DEFAULT_WINDOW_BYTES, Message, Offer, OrderResult, ReceiptStatus, Refusal, Summary,
+    ChannelOffer, ContactError, DEFAULT_WINDOW_BYTES, Message, Offer, OrderResult, Quote, ReceiptStatus, Refusal,
+    Summary,
 };
 
 use super::adversary::{Adversary, HONEST_CHARGERS};
@@ -112,7 +113,8 @@ impl Run {
             last_receipt: last_receipt.filter(|_| input.arbitrary().unwrap_or(false)),
         };
         let (offered_channel, step_count) = (offer.channel, count_steps(requested_wh));
-        let messages = [Message::Offer(offer)];
+        let quote = if input.ratio(1, 4)? { Some(Self::generate_quote(input)?) } else { None };
+        let messages = Vec::from_iter(quote.into_iter().chain([Message::Offer(offer)]));
         let result = charger.exchange(&mut self.phone, &messages);
         if matches!(result, Err(ContactError::WindowExhausted(_))) {
             self.record_undelivered_payment(id, offered_channel, step_count);
@@ -131,6 +133,17 @@ impl Run {
         };
         _ = charger.exchange(&mut self.phone, &[reply]);
         Ok(())
+    }
+
+    /// The office has signed no tariff, so every rate in the quote is invented.
+    fn generate_quote(input: &mut Unstructured) -> Result<Message> {
+        let id = RateId { record: generate_number(input)?.into(), index: generate_number(input)? };
+        let receipt_rates = generate_list(input, 3, |input| {
+            let rate =
+                Rate { price_minor_per_kwh: generate_number(input)?, base_minor_per_kwh: generate_number(input)? };
+            Ok((generate_number(input)?, rate))
+        })?;
+        Ok(Message::Quote(Quote { rate: input.arbitrary::<bool>()?.then_some(id), records: Vec::new(), receipt_rates }))
     }
 
     /// The payment was either for the next channel, or for the offered one from a position that was already authorized.

@@ -87,6 +87,7 @@ mod statement_flights;
 mod statements;
 mod stripped_backlogs;
 mod successor_logs;
+mod tariffs;
 mod trips;
 mod validity;
 mod valley_digests;

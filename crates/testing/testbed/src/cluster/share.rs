@@ -98,6 +98,7 @@ impl HostInput {
             chargers: scenario.chargers.clone(),
             driver_ids: scenario.driver_ids.clone(),
             faults: scenario.faults.clone(),
+            tariffs: scenario.tariffs.clone(),
             history: scenario.history.iter().copied().filter(|row| host == FIRST_HOST || is_own(row.driver)).collect(),
             ..Scenario::default()
         };

@@ -17,6 +17,7 @@ mod regions;
 mod replay;
 mod short_contacts;
 mod swarm;
+mod tariffs;
 mod traces;
 mod twins;
 mod vouchers;

@@ -41,20 +41,3 @@ CREATE TABLE citation_times (charger INTEGER PRIMARY KEY, time INTEGER NOT NULL)
 CREATE TABLE misdated_sales (
     charger INTEGER NOT NULL, period INTEGER NOT NULL, sequence INTEGER NOT NULL, PRIMARY KEY (charger, period, sequence)
 ) STRICT, WITHOUT ROWID;
-
--- Money is rounded once per charger, half away from zero.
-DROP VIEW open_payouts;
-CREATE VIEW open_payouts AS
-SELECT period, charger, name, payee, session_count, sold_wh, correction_minor, released_minor,
-       iif(is_misdated OR standing = 'convicted', 0, earned_minor) + released_minor AS payable_minor,
-       iif(is_misdated OR standing = 'convicted', earned_minor, 0) AS withheld_minor
-FROM (SELECT period, charger, sum(session_count) AS session_count, sum(delivered_wh) AS sold_wh,
-             sum(correction_minor) AS correction_minor, sum(released_minor) AS released_minor,
-             (sum(thousandths) + 500 * sign(sum(thousandths))) / 1000 + sum(correction_minor) AS earned_minor,
-             EXISTS (SELECT 1 FROM misdated_sales WHERE (charger, period) = (terms.charger, terms.period)) AS is_misdated
-      FROM (SELECT period, charger, session_count, delivered_wh, delivered_wh * payout_minor_per_kwh AS thousandths,
-                   0 AS correction_minor, 0 AS released_minor FROM charger_totals JOIN tariffs ON id = tariff
-            UNION ALL SELECT period, charger, 0, 0, 0, amount_minor, 0 FROM payout_corrections
-            UNION ALL SELECT period, charger, 0, 0, 0, 0, amount_minor FROM payout_releases WHERE NOT is_forfeited) AS terms
-      WHERE period IN open_period GROUP BY charger)
-JOIN chargers USING (charger) LEFT JOIN sites USING (name);

@@ -1,0 +1,183 @@
+//! Books what tariffs and hosts' own rates change about the energy and the payout of sessions.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use cowbridge_protocol::{ChargerId, Directory, Rate, RecordNumber, SaleTerms, compute_host_earnings};
+
+use crate::accounting::hosts::Hosts;
+use crate::accounting::sales::Session;
+use crate::{DAY_S, Payouts, Result, Treasury};
+
+/// What a sale adds to the energy and the payout that it would have at the base price.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct TariffAmounts {
+    /// The energy less the debit.
+    pub energy_offset_wh: i64,
+    /// The energy that is paid out at a signed rate, and not at that of the base price.
+    pub signed_wh: i64,
+    /// Its payout, in thousandths of a minor unit.
+    pub signed_thousandths: i64,
+}
+
+impl TariffAmounts {
+    fn from_debit(debit_wh: u32, terms: &SaleTerms) -> Self {
+        let earnings = compute_host_earnings(debit_wh, terms, 0);
+        let is_signed = terms.host_payout_minor_per_kwh.or(terms.tariff_payout_minor_per_kwh).is_some();
+        Self {
+            energy_offset_wh: earnings.energy_wh - i64::from(debit_wh),
+            signed_wh: if is_signed { earnings.energy_wh } else { 0 },
+            signed_thousandths: earnings.payout_thousandths,
+        }
+    }
+
+    /// With `is_late_close`, the payment is booked already, and this is what the close changes.
+    fn from_session(session: &Session, terms: &SaleTerms, is_late_close: bool) -> Self {
+        let mut amounts = Self::from_debit(session.paid_wh - session.returned_wh.unwrap_or(0), terms);
+        amounts.add_amounts(Self::from_debit(session.paid_wh, terms), -i64::from(is_late_close));
+        amounts
+    }
+
+    fn add_amounts(&mut self, other: Self, factor: i64) {
+        self.energy_offset_wh += factor * other.energy_offset_wh;
+        self.signed_wh += factor * other.signed_wh;
+        self.signed_thousandths += factor * other.signed_thousandths;
+    }
+}
+
+/// By charger and base price.
+pub(crate) type TariffTotals = BTreeMap<(ChargerId, u32), TariffAmounts>;
+
+pub(crate) fn build_rate(price_minor_per_kwh: Option<u32>, base_minor_per_kwh: Option<u32>) -> Option<Rate> {
+    Some(Rate { price_minor_per_kwh: price_minor_per_kwh?, base_minor_per_kwh: base_minor_per_kwh? })
+}
+
+#[derive(Clone, Copy)]
+pub struct SaleTermIndex<'a> {
+    treasury: &'a Treasury,
+}
+
+impl<'a> SaleTermIndex<'a> {
+    pub fn new(treasury: &'a Treasury) -> Self {
+        Self { treasury }
+    }
+
+    fn is_empty(self) -> Result<bool> {
+        self.treasury.query_row("SELECT NOT EXISTS (SELECT 1 FROM sale_terms)", [])
+    }
+
+    /// Call it before the session is booked.
+    pub(crate) fn store_terms(self, charger: ChargerId, sequence: u32, terms: &SaleTerms) -> Result<()> {
+        if *terms == SaleTerms::default() { Ok(()) } else { self.replace_terms(charger, sequence, terms) }
+    }
+
+    fn replace_terms(self, charger: ChargerId, sequence: u32, terms: &SaleTerms) -> Result<()> {
+        let (price, base) = terms.rate.map(|rate| (rate.price_minor_per_kwh, rate.base_minor_per_kwh)).unzip();
+        let row = (charger, sequence, price, base, terms.tariff_payout_minor_per_kwh, terms.host_payout_minor_per_kwh);
+        self.treasury.execute("REPLACE INTO sale_terms VALUES (?, ?, ?, ?, ?, ?)", row).map(drop)
+    }
+
+    pub(crate) fn load_terms(self, session: &Session) -> Result<SaleTerms> {
+        let sql = "SELECT tariff_price_minor_per_kwh, base_price_minor_per_kwh, tariff_payout_minor_per_kwh,
+                          host_payout_minor_per_kwh FROM sale_terms WHERE charger = ? AND sequence = ?";
+        let (price, base, tariff_payout_minor_per_kwh, host_payout_minor_per_kwh) =
+            self.treasury.find_row(sql, (session.charger, session.sequence))?.unwrap_or_default();
+        Ok(SaleTerms { rate: build_rate(price, base), tariff_payout_minor_per_kwh, host_payout_minor_per_kwh })
+    }
+
+    pub(crate) fn load_amounts(self, session: &Session, is_late_close: bool) -> Result<TariffAmounts> {
+        Ok(TariffAmounts::from_session(session, &self.load_terms(session)?, is_late_close))
+    }
+
+    fn add_session(self, totals: &mut TariffTotals, session: &Session, is_late_close: bool) -> Result<()> {
+        let amounts = self.load_amounts(session, is_late_close)?;
+        totals.entry((session.charger, session.tariff)).or_default().add_amounts(amounts, 1);
+        Ok(())
+    }
+
+    fn store_totals(self, totals: TariffTotals) -> Result<()> {
+        for ((charger, tariff), total) in totals.into_iter().filter(|(_, total)| *total != TariffAmounts::default()) {
+            self.treasury.execute(
+                "INSERT INTO tariff_totals VALUES ((SELECT period FROM open_period), ?1, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE
+                 SET energy_offset_wh = energy_offset_wh + ?3, signed_wh = signed_wh + ?4,
+                     signed_thousandths = signed_thousandths + ?5",
+                (charger, tariff, total.energy_offset_wh, total.signed_wh, total.signed_thousandths),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Adds new sessions, and the closes of booked ones, to the open period's totals.
+    pub(crate) fn book_sales(self, sessions: &[Session], late_closes: &[Session]) -> Result<()> {
+        let mut totals = TariffTotals::new();
+        if !self.is_empty()? {
+            sessions.iter().try_for_each(|session| self.add_session(&mut totals, session, false))?;
+            late_closes.iter().try_for_each(|session| self.add_session(&mut totals, session, true))?;
+        }
+        self.store_totals(totals)
+    }
+
+    /// Returns the open period's totals as its sessions give them, and as they are stored.
+    pub(crate) fn recompute_totals(self) -> Result<[TariffTotals; 2]> {
+        let sql = "SELECT charger, tariff, energy_offset_wh, signed_wh, signed_thousandths FROM tariff_totals
+                   WHERE period IN open_period";
+        let build_total = |(charger, tariff, energy_offset_wh, signed_wh, signed_thousandths)| {
+            ((charger, tariff), TariffAmounts { energy_offset_wh, signed_wh, signed_thousandths })
+        };
+        let (stored, mut totals) =
+            (self.treasury.query_rows(sql, [])?.into_iter().map(build_total).collect(), TariffTotals::new());
+        if !self.is_empty()? {
+            for (condition, is_late_close) in
+                [("period IN open_period", false), ("close_period IN open_period AND close_period > period", true)]
+            {
+                let sql = format!("SELECT * FROM sessions WHERE {condition}");
+                self.treasury
+                    .visit_rows(&sql, [], |row: Session| self.add_session(&mut totals, &row, is_late_close))?;
+            }
+        }
+        Ok([totals, stored])
+    }
+
+    /// Gives the open period's sessions the hosts' rates that have arrived since their booking, as after a restore.
+    pub fn apply_host_payouts(self, directory: &Directory, time: i64) -> Result<()> {
+        let applied: Vec<RecordNumber> = self.treasury.query_rows("SELECT * FROM host_payout_records", [])?;
+        let (applied, mut start_times) = (HashSet::<RecordNumber>::from_iter(applied), BTreeSet::new());
+        for (record, payouts) in directory.get_tariffs().list_host_payouts().filter(|it| !applied.contains(&it.0)) {
+            self.treasury.execute("INSERT INTO host_payout_records VALUES (?)", [record])?;
+            start_times.insert(payouts.start_time);
+        }
+        let Some(&start_time) = start_times.first() else { return Ok(()) };
+        for (charger, _) in directory.list_chargers() {
+            let tariffs = directory.get_charger_tariffs(charger);
+            if tariffs.list_host_payouts().is_empty() {
+                continue;
+            }
+            // The subquery ends the search at the last session that is clearly earlier.
+            let sql = "SELECT * FROM sessions NOT INDEXED WHERE charger = ?1 AND period IN open_period AND sequence > coalesce((
+                           SELECT sequence FROM sessions NOT INDEXED WHERE charger = ?1 AND start_time < ?2
+                           ORDER BY sequence DESC LIMIT 1), -1)";
+            let (resolve_terms, mut totals) = (tariffs.resolve_terms(), TariffTotals::new());
+            for session in self.treasury.query_rows::<Session>(sql, (charger, start_time - DAY_S))? {
+                let old_terms = self.load_terms(&session)?;
+                let host_payout_minor_per_kwh = resolve_terms(None, session.start_time).host_payout_minor_per_kwh;
+                let terms = SaleTerms { host_payout_minor_per_kwh, ..old_terms };
+                if terms != old_terms {
+                    self.replace_terms(charger, session.sequence, &terms)?;
+                    let total = totals.entry((charger, session.tariff)).or_default();
+                    total.add_amounts(TariffAmounts::from_session(&session, &terms, false), 1);
+                    total.add_amounts(TariffAmounts::from_session(&session, &old_terms, false), -1);
+                }
+            }
+            if !totals.is_empty() {
+                self.store_totals(totals)?;
+                Hosts::new(self.treasury).reattribute_sales(charger)?;
+            }
+        }
+        Payouts::new(self.treasury).accrue_payouts(time)
+    }
+
+    /// Returns the current host of each charger that has one.
+    pub fn list_hosts(self) -> Result<BTreeMap<ChargerId, String>> {
+        let sql = "SELECT charger, payee FROM chargers JOIN sites USING (name) WHERE payee NOT NULL";
+        Ok(self.treasury.query_rows(sql, [])?.into_iter().collect())
+    }
+}

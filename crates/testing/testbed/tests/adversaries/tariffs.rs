@@ -1,0 +1,61 @@
+//! The swarm under tariffs that change, with cloned wallets, clocks that are half a day off, and office restores.
+
+use cowbridge_audit::{Outcome, check_record};
+use cowbridge_scenario::{ChargerTariff, DAY_S, Fault, FaultKind};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::replay::Replay;
+use crate::swarm::{check_seeds, draw_replay, limit_applied_logs, read_seeds, simulate_without_wall_times};
+
+const PRICES_PERCENT: [(u32, u32); 4] = [(100, 75), (150, 150), (137, 58), (61, 110)];
+
+fn add_tariffs(mut replay: Replay) -> Replay {
+    let (rng, scenario) = (&mut ChaCha8Rng::seed_from_u64(replay.seed), &mut replay.scenario);
+    let change_time = rng.random_range(1..scenario.get_last_sale_time());
+    for time in [0, change_time] {
+        for charger in scenario.list_chargers() {
+            let &(price_percent, night_price_percent) = PRICES_PERCENT.choose(rng).unwrap();
+            let tariff = ChargerTariff { time, charger, price_percent, night_price_percent };
+            scenario.tariffs.extend(rng.random_ratio(2, 3).then_some(tariff));
+        }
+    }
+    let charger = scenario.faults.iter().find(|fault| fault.kind.is_tampering()).map_or(1, |fault| fault.target);
+    let kind = FaultKind::ClockSkew { offset_s: DAY_S / 2 };
+    scenario.faults.push(Fault { time: 0, until: Some(scenario.get_last_sale_time()), target: charger, kind });
+    let driver = rng.random_range(0..scenario.driver_ids.len() as u32);
+    scenario.faults.push(Fault { time: 0, until: None, target: driver, kind: FaultKind::CloneWallet });
+    // The backup lacks the change. A grant whose phone is lost too would have no copy left.
+    if replay.seed % 2 == 1 && scenario.faults.iter().all(|fault| fault.kind != FaultKind::LosePhone) {
+        let (time, kind) = (change_time + DAY_S / 2, FaultKind::RestoreOffice { age_s: DAY_S / 2 });
+        scenario.faults.push(Fault { time, until: Some(time + DAY_S), target: 0, kind });
+    }
+    scenario.sort_by_time();
+    limit_applied_logs(replay)
+}
+
+#[test]
+fn promises_hold_under_tariffs() {
+    check_seeds(&Vec::from_iter(read_seeds(0..30)), |seed| add_tariffs(draw_replay(seed)));
+}
+
+#[test]
+fn check_finds_a_receipt_above_its_tariff() {
+    let replay = add_tariffs(draw_replay(4));
+    let mut record = simulate_without_wall_times(&replay, 2);
+    let get_paid_wh = |index: usize| record.plug_ins[index].get_receipt().map(|receipt| receipt.paid_wh);
+    let contacts = replay.scenario.contacts.iter().enumerate();
+    assert!(contacts.clone().any(|(index, contact)| get_paid_wh(index) > Some(contact.requested_wh)));
+    let delivers_more = |index: usize| get_paid_wh(index).is_some_and(|it| it < record.plug_ins[index].delivered_wh);
+    assert!(contacts.clone().any(|(index, _)| delivers_more(index)));
+    assert!(!check_record(&replay.scenario, &record).list_failed_checks().contains(&"debits_authorized"));
+
+    let has_tariff = |charger| replay.scenario.tariffs.iter().any(|tariff| tariff.charger == charger);
+    for plug_in in record.plug_ins.iter_mut().filter(|plug_in| has_tariff(plug_in.charger)) {
+        if let Outcome::Receipt(receipt) = &mut plug_in.outcome {
+            receipt.paid_wh += 100;
+        }
+    }
+    assert!(check_record(&replay.scenario, &record).list_failed_checks().contains(&"debits_authorized"));
+}
