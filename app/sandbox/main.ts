@@ -1,4 +1,4 @@
-/** What `scripts/try-app` runs: a cooperative with one member, and couriers that carry its updates around. */
+/** What `scripts/try-app` runs: a cooperative with two members, one of them with two phones, and couriers that carry its updates around. */
 
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
@@ -8,6 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Cooperative } from "./cooperative";
 
 const MEMBER_ID = "1001";
+const BAKERY_ID = "1002";
 const PAYMENT_AMOUNT = "80.00";
 const COURIER_INTERVAL_MS = 2000;
 
@@ -39,6 +40,10 @@ async function runSandbox(cooperative: Cooperative): Promise<void> {
   await cooperative.addMember(MEMBER_ID, "Example Member");
   await cooperative.addPayment(MEMBER_ID, PAYMENT_AMOUNT);
   const { sheetPath, vouchers } = await cooperative.issueVouchers("Mountain Inn", 5);
+  await cooperative.addMember(BAKERY_ID, "Example Bakery");
+  await cooperative.addPayment(BAKERY_ID, "300.00");
+  const inviteVan = async (...options: string[]): Promise<string> =>
+    (await cooperative.runOffice<{ url: string }>("phones", "invite", BAKERY_ID, ...options)).url;
   const password = await readFile(join(cooperative.directory, "office/console-password"), "utf8");
   console.log(`An office, four chargers with simulated stations, and two couriers are running in ${cooperative.directory}.
 
@@ -51,6 +56,9 @@ Connector 2 costs more at Old Bridge and Quarry, and the other two chargers have
 The village shop sells vouchers for Mountain Inn: ${sheetPath}
 Add the code ${vouchers[0]!.code} under "Add credit", or be a guest in a private window:
 ${vouchers[1]!.url}
+A bakery has paid CHF 300.00 for two vans. Open each link in another browser profile, and see Account, Your phones.
+Van 1:   ${await inviteVan("Van 1")}
+Van 2:   ${await inviteVan("Van 2", "--monthly-limit=50")} (CHF 50.00 a month)
 Press Enter to book another bank transfer, or Ctrl+C to stop and delete everything.`);
   const bookPayments = async (): Promise<void> => {
     const lines = createInterface(process.stdin)[Symbol.asyncIterator]();

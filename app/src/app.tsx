@@ -10,6 +10,7 @@ import { FailureScreen } from "./screens/failure";
 import { GuestAccountScreen } from "./screens/guest-account";
 import { HomeScreen } from "./screens/home";
 import { PayScreen } from "./screens/pay";
+import { PhonesScreen } from "./screens/phones";
 import { ReceiptScreen, ReceiptsScreen } from "./screens/receipts";
 import { RevokedScreen } from "./screens/revoked";
 import { ScanScreen } from "./screens/scan";
@@ -41,6 +42,7 @@ const SCREENS = new Map<string, [screen: FunctionComponent, tab: string]>([
   ["/receipts", [ReceiptsScreen, "/receipts"]],
   ["/receipt", [ReceiptScreen, "/receipts"]],
   ["/account", [AccountScreen, "/account"]],
+  ["/phones", [PhonesScreen, "/account"]],
   ["/usual-chargers", [UsualChargersScreen, "/account"]],
 ]);
 

@@ -14,6 +14,9 @@ const MESSAGES = {
   OfficeRefused: "The office cannot do this at the moment. Your money is safe. If it lasts, contact the office.",
   InvalidInvitation: "This code is wrong, used or expired. Check it, or ask the office for a new one.",
   InvalidRecoveryCode: "This is not your recovery code. Check it, or ask the office for a new invitation code.",
+  InvalidLimit: "Enter the limit as an amount, such as 150.00, or leave it empty.",
+  PhoneRefused:
+    "The office cannot add this phone. Choose a name that no other phone has, without a slash. For more than ten phones, ask the office.",
   UnknownWallet: "The office has blocked or replaced this phone. Ask it for a new invitation code.",
   InvalidBackup:
     "This file is not a Cowbridge backup, or it is damaged or of another cooperative. Choose another file.",

@@ -7,6 +7,7 @@ export const REQUEST_TIMEOUT_MS = 15_000;
 const ERROR_CODES: Record<number, ErrorCode> = {
   401: "UnknownWallet",
   403: "InvalidInvitation",
+  422: "PhoneRefused",
   429: "OfficeBusy",
   503: "OfficeBusy",
 };

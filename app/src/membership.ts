@@ -100,12 +100,41 @@ export function joinCooperative(text: string): Promise<void> {
   });
 }
 
-/** Moves the account to a new key, which revokes every other phone and every backup. */
-export function revokeOtherPhones(recoveryCode: string): Promise<void> {
+function parseRecoveryCode(text: string): string {
   // A header takes no other characters, and the office ignores them.
-  const code = recoveryCode.normalize("NFKC").replace(/[^a-z0-9]/gi, "");
+  const code = text.normalize("NFKC").replace(/[^a-z0-9]/gi, "");
+  if (code.length !== CODE_LENGTH) throw new AppError("InvalidRecoveryCode");
+  return code;
+}
+
+export interface PhoneInvitation {
+  name: string;
+  code: string;
+  expiry_time: number;
+}
+
+/** Asks the office for a code with which a further phone of this member joins. */
+export async function invitePhone(
+  name: string,
+  limitMinor: number | undefined,
+  recoveryCode: string,
+): Promise<PhoneInvitation> {
+  const code = parseRecoveryCode(recoveryCode);
+  const query = new URLSearchParams({
+    name,
+    ...(limitMinor !== undefined && { monthly_limit_minor: String(limitMinor) }),
+  });
+  const request = await worker.signOfficeRequest(await fetchBytes("challenge"), 0);
+  const response = await fetchApi(`phones?${query}`, request, code).catch((error: unknown) => {
+    throw hasCode(error, "InvalidInvitation") ? new AppError("InvalidRecoveryCode") : error;
+  });
+  return (await response.json()) as PhoneInvitation;
+}
+
+/** Moves the account to a new key, which revokes every copy of this phone and every backup. */
+export function revokeOtherPhones(recoveryCode: string): Promise<void> {
   return lockAccount(async () => {
-    if (code.length !== CODE_LENGTH) throw new AppError("InvalidRecoveryCode");
+    const code = parseRecoveryCode(recoveryCode);
     if (await finishKeyChange()) return;
     const challenge = await fetchBytes("challenge");
     // An earlier request for this key may still be on its way.

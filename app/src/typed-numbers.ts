@@ -23,6 +23,12 @@ export function parseAmountWh(kwh: string): number | undefined {
   return amountWh > 0 && amountWh <= MAX_AMOUNT_WH ? amountWh : undefined;
 }
 
+/** Takes no grouping of thousands, which could be read as decimals. */
+export function parseAmountMinor(text: string, decimalPlaces: number): number | undefined {
+  const [, units, decimals = ""] = /^(\d{1,7})(?:[.,\u066b](\d*))?$/.exec(normalizeDigits(text)) ?? [];
+  return units && decimals.length <= decimalPlaces ? Number(units + decimals.padEnd(decimalPlaces, "0")) : undefined;
+}
+
 export function parseConnector(text: string): number | undefined {
   const digits = normalizeDigits(text);
   return /^\d+$/.test(digits) && Number(digits) <= MAX_CONNECTOR ? Number(digits) : undefined;

@@ -6,11 +6,14 @@ import { formatDate, formatEnergy, formatMoney, joinDetails } from "../format";
 import { getCharger, profile, wallet } from "../state";
 import { Label, Notice } from "./layout";
 
-function describeOutcome({ state, amountWh, repaidMinor }: MemberPayment): string {
+function describeOutcome({ state, isGift, amountWh, repaidMinor }: MemberPayment): string {
   if (state === "void") return "cancelled by the office";
   if (state === "charged back") return "reversed by the bank";
   if (state === "refunded") return "the office refunds it";
-  const credit = `${formatEnergy(amountWh)} ${state === "collected" ? "credited" : "waiting at the office"}`;
+  const isShared = profile.value.account?.shared && !isGift;
+  const credit = isShared
+    ? "shared by your phones"
+    : `${formatEnergy(amountWh)} ${state === "collected" ? "credited" : "waiting at the office"}`;
   return joinDetails(repaidMinor > 0 && `${formatMoney(repaidMinor)} repaid a debt`, amountWh > 0 && credit);
 }
 

@@ -1,6 +1,6 @@
 /** What a phone says after it has taken an account over. */
 
-import { useSignal } from "@preact/signals";
+import { type Signal, useSignal } from "@preact/signals";
 import type { VNode } from "preact";
 import { useId } from "preact/hooks";
 import { formatTime } from "../format";
@@ -52,16 +52,10 @@ export function RecoveryCodeNotice(): VNode | null {
   );
 }
 
-export function RevokeButton(): VNode {
-  const isConfirming = useSignal(false);
-  const code = useSignal("");
+export function RecoveryCodeInput({ code }: { code: Signal<string> }): VNode {
   const inputId = useId();
-  const revoke = useAction(() => revokeOtherPhones(code.value).then(() => (isConfirming.value = false)));
-  if (!isConfirming.value) return <button onClick={() => (isConfirming.value = true)}>Lock out other phones</button>;
   return (
     <>
-      <p>This phone keeps your credit and receipts. Every other phone, and every backup saved so far, stops working.</p>
-      <p>If a phone or a backup was stolen, also report the theft to the office.</p>
       <label for={inputId}>Recovery code</label>
       <input
         id={inputId}
@@ -73,6 +67,23 @@ export function RevokeButton(): VNode {
         value={code}
         onInput={(event) => (code.value = event.currentTarget.value)}
       />
+    </>
+  );
+}
+
+export function RevokeButton(): VNode {
+  const isConfirming = useSignal(false);
+  const code = useSignal("");
+  const revoke = useAction(() => revokeOtherPhones(code.value).then(() => (isConfirming.value = false)));
+  if (!isConfirming.value) return <button onClick={() => (isConfirming.value = true)}>Lock out other phones</button>;
+  return (
+    <>
+      <p>This phone keeps your credit and receipts. Every other phone, and every backup saved so far, stops working.</p>
+      {profile.value.account?.shared && (
+        <p>The other phones under “Your phones” have their own keys, and go on working.</p>
+      )}
+      <p>If a phone or a backup was stolen, also report the theft to the office.</p>
+      <RecoveryCodeInput code={code} />
       <p>
         The app shows it after each invitation; members who joined with an earlier version have none. Without it, ask
         the office for a new invitation code, which also locks them out.

@@ -17,6 +17,7 @@ export function AccountScreen(): VNode {
   const toggleRelay = useAction(() => updateProfile({ isOfficeRelayDisabled: !isOfficeRelayDisabled }));
   const isPersistent = useSignal(true);
   useEffect(() => void requestPersistence().then((isGranted) => (isPersistent.value = isGranted)), [isPersistent]);
+  const phoneNames = account?.shared?.phones.filter((phone) => phone.state === "active").map((phone) => phone.name);
   const title = account?.name || "Account";
   const membership = (
     <p class="hint">{joinDetails(account && `Member ${account.memberId}`, account?.cooperativeName)}</p>
@@ -38,6 +39,7 @@ export function AccountScreen(): VNode {
           title="Your usual chargers"
           detail={wallet.value!.usualChargers.map((id) => getCharger(id).name).join(", ")}
         />
+        <LinkRow href="#/phones" title="Your phones" detail={phoneNames?.join(", ") ?? "Add one for another car"} />
       </ul>
       <ReserveSetting />
       <section class="card padded">

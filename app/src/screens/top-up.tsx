@@ -45,6 +45,7 @@ export function TopUpScreen(): VNode {
               ? "Transfer any amount from your bank, with this reference."
               : "Pay any amount to the office, and quote this reference."}{" "}
             Once the office has your payment, the app collects the credit whenever you open it with internet.
+            {account.shared && " Your phones share each payment, at the price of the day on which they get it."}
           </p>
           <ul class="card">
             {account.cooperativeName && <CopyRow label="Recipient" value={account.cooperativeName} />}

@@ -40,6 +40,27 @@ export type Seller = { period: number, name: string, address: string, vatNumber:
 
 export type Site = { charger: ChargerId, address: string | null, postalCode: string | null, city: string | null, evseId: string | null, connectorStandard: string | null, };
 
+export type PhoneState = "active" | "blocked" | "removed" | "closed";
+
+export type PhoneRow = { driver: number, name: string, state: PhoneState, block_time: number | null, monthly_limit_minor: number | null,
+/**
+ * What it has got from the shared balance in the current calendar month.
+ */
+drawn_minor: number,
+/**
+ * The value of its credit less any overdraft, according to the final ledger. For a closed phone, what has not
+ * returned to the member yet.
+ */
+credit_minor: number, };
+
+export type PhoneInvitationRow = { member_id: string, name: string, monthly_limit_minor: number | null, expiry_time: number, };
+
+export type SharedAccount = {
+/**
+ * With the payments that no draw has needed yet, and less all debts in money.
+ */
+balance_minor: number, phones: Array<PhoneRow>, invitations: Array<PhoneInvitationRow>, };
+
 export type MemberAccount = { memberId: string, name: string, cooperativeName: string, currency: string, decimalPlaces: number,
 /**
  * For new credit.
@@ -72,4 +93,12 @@ sellers: Array<Seller>,
 /**
  * Those of the booked sessions, and all in the valleys where the wallet last placed credit.
  */
-sites: Array<Site>, };
+sites: Array<Site>,
+/**
+ * For a member with several phones, or with a limit.
+ */
+shared?: SharedAccount,
+/**
+ * The phone's own number in `shared`.
+ */
+driver?: number, };

@@ -206,6 +206,11 @@ impl Directory {
         self.predecessors.get(&successor).copied().filter(|&charger| self.find_successor(charger) != Some(successor))
     }
 
+    /// Lists the chargers that any replacement names, in force or withdrawn. One may be listed twice.
+    pub fn list_replacement_parties(&self) -> impl Iterator<Item = ChargerId> {
+        self.successors.keys().chain(self.predecessors.keys()).copied()
+    }
+
     /// Lists the chargers that have taken over the site of `charger`, one after the other.
     pub fn list_successors(&self, charger: ChargerId) -> impl Iterator<Item = ChargerId> {
         std::iter::successors(self.find_successor(charger), |&id| self.find_successor(id)).take(self.successors.len())

@@ -280,8 +280,8 @@ fn render_progress(view: &View, tracker: &ProgressTracker) -> Markup {
         section.card role="status" {
             @match tracker.get_progress().or_else(|| view.console.service.get_progress()) {
                 Some(progress) => {
-                    p { "In progress: " (progress.label) ", " (progress.done_count) " of " (progress.total_count) }
-                    progress value=(progress.done_count) max=(progress.total_count) {}
+                    p { "In progress: " (progress.label) ", " (progress.done_count) @if progress.total_count > 0 { " of " (progress.total_count) } }
+                    progress value=[(progress.total_count > 0).then_some(progress.done_count)] max=(progress.total_count) {}
                 }
                 None => { p { "In progress" } progress {} }
             }

@@ -1,6 +1,6 @@
 //! A member's sessions as far as the office knows them, final or not.
 
-use cowbridge_office_service::inspection::{DriverActivity, InspectDriver};
+use cowbridge_office_service::inspection::{InspectMember, MemberActivity};
 use cowbridge_office_service::reports::GetStatement;
 use cowbridge_treasury::{SessionRow, Statement};
 use maud::{Markup, html};
@@ -35,14 +35,14 @@ impl SessionState {
 pub struct MemberHistory {
     pub final_statement: Statement,
     /// `None` if the member has no phone, or the office cannot answer now.
-    pub activity: Option<DriverActivity>,
+    pub activity: Option<MemberActivity>,
 }
 
 impl MemberHistory {
     pub fn load(view: &View, member: String) -> anyhow::Result<Self> {
-        let final_statement = view.query(GetStatement { member, period: None })?;
-        let activity = final_statement.member.driver.and_then(|driver| {
-            view.query(InspectDriver { driver })
+        let final_statement = view.query(GetStatement { member: member.clone(), period: None })?;
+        let activity = Some(member).filter(|_| final_statement.member.has_phone()).and_then(|member| {
+            view.query(InspectMember { member })
                 .inspect_err(|error| tracing::info!(%error, "pending sessions are omitted"))
                 .ok()
         });
@@ -50,7 +50,7 @@ impl MemberHistory {
     }
 
     pub fn lacks_pending_sessions(&self) -> bool {
-        self.activity.is_none() && self.final_statement.member.driver.is_some()
+        self.activity.is_none() && self.final_statement.member.has_phone()
     }
 
     /// Returns the statement with the pending sessions.

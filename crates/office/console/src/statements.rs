@@ -4,6 +4,7 @@ use std::io::Write;
 
 use cowbridge_office_service::lookup::{BuildStatements, IssuedStatement, ListStatements};
 use cowbridge_office_service::{Actor, Execute};
+use cowbridge_protocol::DriverId;
 use cowbridge_treasury::{
     Currency, HostStatement, Organization, PaymentRow, Payout, ProgressTracker, SessionRow, Statement, VatLine,
 };
@@ -27,7 +28,7 @@ pub fn write_statement_archive(
     output: impl Write,
     progress: &ProgressTracker,
 ) -> anyhow::Result<usize> {
-    let summaries = office.call(actor.clone(), ListStatements { period, text: String::new() })?;
+    let summaries = office.call(actor.clone(), ListStatements { period })?;
     anyhow::ensure!(!summaries.is_empty(), "period={period} has no statements; only the close of a period issues them");
     let mut archive = ZipWriter::new_stream(output);
     for (batch_index, batch) in summaries.chunks(BATCH_SIZE).enumerate() {
@@ -148,6 +149,10 @@ fn render_member_statement(statement: &Statement) -> Markup {
             format_amount(session.cost_minor - session.billed_minor),
         ]
     };
+    let render_sessions = |driver: Option<DriverId>| {
+        let sessions = statement.sessions.iter().filter(|session| driver.is_none_or(|driver| driver == session.driver));
+        render_table(["Start", "Receipt", ">Energy", ">Cost with VAT"], sessions.map(describe_session), "No sessions.")
+    };
     html! {
         (render_letterhead(
             &statement.organization,
@@ -162,12 +167,26 @@ fn render_member_statement(statement: &Statement) -> Markup {
             statement.payments.iter().map(describe_payment),
             "No payments.",
         ))
-        h2 { "Charging sessions" }
-        (render_table(
-            ["Start", "Receipt", ">Energy", ">Cost with VAT"],
-            statement.sessions.iter().map(describe_session),
-            "No sessions.",
-        ))
+        @if statement.phones.is_empty() {
+            h2 { "Charging sessions" } (render_sessions(None))
+        } @else {
+            @let rows = statement.phones.iter().map(|phone| {
+                render_cells![
+                    phone.name,
+                    phone.monthly_limit_minor.map(format_amount).unwrap_or_default(),
+                    format_amount(phone.drawn_minor),
+                    phone.session_count,
+                    format_kwh(phone.energy_wh),
+                    format_amount(phone.cost_minor),
+                    format_amount(phone.closing.credit_minor)
+                ]
+            });
+            h2 { "Phones" }
+            (render_table(["Phone", ">Monthly limit", ">Credit issued", ">Sessions", ">Energy", ">Cost with VAT", ">Credit left"], rows, ""))
+            @for phone in &statement.phones {
+                h2 { "Charging sessions of " (phone.name) } (render_sessions(Some(phone.driver)))
+            }
+        }
         @if !statement.forgiven_debts.is_empty() {
             @let rows = statement.forgiven_debts.iter().map(|debt| {
                 render_cells![format_date(debt.time), format_kwh(debt.energy_wh), format_amount(debt.value_minor)]

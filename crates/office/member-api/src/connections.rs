@@ -8,7 +8,8 @@ use tokio::sync::Notify;
 
 use crate::routes::ClientNetwork;
 
-const MAX_CONNECTION_COUNT: u64 = 16_384;
+/// Enough for 400,000 apps that poll every minute, if a poll takes up to five seconds.
+const MAX_CONNECTION_COUNT: u64 = 65_536;
 const MAX_CLIENT_CONNECTION_COUNT: usize = 64;
 /// The socket, and the file that it may be sending.
 const FILES_PER_CONNECTION: u64 = 2;

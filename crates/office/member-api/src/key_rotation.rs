@@ -9,6 +9,7 @@ use cowbridge_office_service::accounts::RotateKey;
 use cowbridge_office_service::invitations::hash_code;
 use cowbridge_office_service::{Actor, Execute};
 use cowbridge_phone::KeyRotation;
+use cowbridge_protocol::PublicKey;
 
 use crate::error::ApiError;
 use crate::routes::{Api, RequestKind};
@@ -21,14 +22,19 @@ pub(crate) fn find_recovery_code(headers: &HeaderMap) -> Option<&str> {
 }
 
 impl Api {
-    fn rotate_key(&self, headers: &HeaderMap, body: &[u8]) -> Result<(), ApiError> {
-        let KeyRotation { old_key, new_key, .. } =
-            self.authenticator.verify_message(body, |request: &KeyRotation| (&request.challenge, request.old_key))?;
-        if let Some(revocation) = self.service.find_revocation(&old_key)? {
+    /// Fails if `key` is revoked, or if `headers` lack the code.
+    pub fn hash_recovery_code(&self, key: PublicKey, headers: &HeaderMap) -> Result<String, ApiError> {
+        if let Some(revocation) = self.service.find_revocation(&key)? {
             return Err(revocation.into());
         }
         let reject = || ApiError::new(StatusCode::CONFLICT, format!("the header {RECOVERY_CODE_HEADER} is missing"));
-        let recovery_code_hash = hash_code(find_recovery_code(headers).ok_or_else(reject)?);
+        Ok(hash_code(find_recovery_code(headers).ok_or_else(reject)?))
+    }
+
+    fn rotate_key(&self, headers: &HeaderMap, body: &[u8]) -> Result<(), ApiError> {
+        let KeyRotation { old_key, new_key, .. } =
+            self.authenticator.verify_message(body, |request: &KeyRotation| (&request.challenge, request.old_key))?;
+        let recovery_code_hash = self.hash_recovery_code(old_key, headers)?;
         self.service.call(Actor::Wallet(old_key), RotateKey { old_key, new_key, recovery_code_hash })?;
         Ok(())
     }

@@ -9,6 +9,7 @@ mod contact;
 mod error;
 mod key_rotation;
 mod listener;
+mod phones;
 mod reserve;
 mod revision;
 mod routes;

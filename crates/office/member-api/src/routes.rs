@@ -28,6 +28,7 @@ use crate::connections::Connection;
 use crate::contact::{ContactLimits, serve_contact};
 use crate::error::ApiError;
 use crate::key_rotation::serve_key_rotation;
+use crate::phones::serve_phone_invitation;
 use crate::reserve::serve_reserve;
 use crate::revision::RevisionTokens;
 use crate::trip_needs::serve_trip_needs;
@@ -123,6 +124,7 @@ pub(crate) fn build_router(api: Arc<Api>) -> Router {
             post(serve_account).layer(CompressionLayer::new().quality(CompressionLevel::Precise(3))),
         )
         .route("/api/v1/key", post(serve_key_rotation))
+        .route("/api/v1/phones", post(serve_phone_invitation))
         .route("/api/v1/reserve", post(serve_reserve))
         .route("/api/v1/trips", post(serve_trip_needs))
         .route("/api/v1/cooperative", get(async |State(api): State<Arc<Api>>| Json(api.describe_cooperative())))

@@ -13,7 +13,7 @@ impl Action {
                 self,
                 Self::GetHealth(_)
                     | Self::GetPublication(_)
-                    | Self::InspectDriver(_)
+                    | Self::InspectMember(_)
                     | Self::ListAllowances(_)
                     | Self::GetValidatorPolicy(_)
                     | Self::ListFleet(_)
@@ -43,8 +43,10 @@ impl Action {
         Some(match self {
             Self::LogIn(_) | Self::ResolveCredential(_) => return None,
             Self::ChangePassword(_) => Role::Viewer,
-            Self::AssignTransaction(_)
+            Self::AddPhone(_)
+            | Self::AssignTransaction(_)
             | Self::Block(_)
+            | Self::ChangePhone(_)
             | Self::Collect(_)
             | Self::CreateInvitation(_)
             | Self::DecideVouchers(_)
@@ -52,10 +54,13 @@ impl Action {
             | Self::ImportBankFile(_)
             | Self::ImportMembers(_)
             | Self::InviteNewMembers(_)
+            | Self::InvitePhone(_)
             | Self::MergeTransactions(_)
             | Self::OpenDispute(_)
+            | Self::RemovePhone(_)
             | Self::ReplacePhone(_)
             | Self::RevokeInvitation(_)
+            | Self::RevokePhoneInvitation(_)
             | Self::SeparateTransactions(_) => Role::Desk,
             _ if self.is_read_only() => Role::Viewer,
             _ => Role::Treasurer,

@@ -4,12 +4,14 @@ use anyhow::ensure;
 use cowbridge_office::{AccountKeys, AccountReader, Revocation};
 use cowbridge_protocol::{DriverId, PublicKey, TopUpRequest, WalletUpdate};
 use cowbridge_runtime::RequestFile;
-use cowbridge_treasury::{DAY_S, Invitations, Members, Projections, TreasuryError};
+use cowbridge_treasury::{DAY_S, Invitations, Members, PhoneInvitations, Projections, SharedBalances, TreasuryError};
 use serde::{Deserialize, Serialize};
 
 use crate::invitations::identify_enrolment;
 use crate::money::check_text;
-use crate::{AccountChange, Collection, Command, Context, DeskTopUp, ErrorKind, OfficeService, ServiceError, TopUps};
+use crate::{
+    AccountChange, Bookkeeper, Collection, Command, Context, DeskTopUp, ErrorKind, OfficeService, ServiceError, TopUps,
+};
 
 /// Every charger stores each key record for good, so a wallet gets only this many within the window.
 const MAX_ROTATION_COUNT: usize = 10;
@@ -126,12 +128,22 @@ impl Command for ReplacePhone {
 
     fn run(self, context: &mut Context) -> anyhow::Result<Self::Output> {
         let key = context.receive_request(self.request)?.key;
-        let summary = context.books.describe_account(&self.member, context.time)?;
+        let phone = Members::new(&context.books.treasury).get_driver(&self.member)?;
+        let summary = context.books.describe_account(&format!("#{phone}"), context.time)?;
         Ok(Answer {
             update: AccountKeys::new(&mut context.books.office).replace_key(summary.driver, key, context.time)?,
             summary,
         })
     }
+}
+
+/// Returns the driver whose current key is `key`.
+pub(crate) fn require_recovery_code(books: &Bookkeeper, key: PublicKey, code_hash: &str) -> anyhow::Result<DriverId> {
+    let driver = books.office.get_registry()?.find_driver(&key).ok_or(TreasuryError::UnknownWallet)?;
+    let stored_hash = Invitations::new(&books.treasury).find_recovery_code_hash(key)?;
+    let message = format!("the recovery code of driver={driver} is wrong, or the account has none");
+    ensure!(stored_hash.as_deref() == Some(code_hash), ServiceError { kind: ErrorKind::Forbidden, message });
+    Ok(driver)
 }
 
 /// Moves an account from `old_key` to `new_key` at its wallet's own request, which revokes every copy of that wallet.
@@ -150,13 +162,7 @@ impl Command for RotateKey {
     fn run(self, Context { books, time, .. }: &mut Context) -> anyhow::Result<DriverId> {
         // The new record would override a lost block of `old_key`.
         books.require_all_records()?;
-        let driver = books.office.get_registry()?.find_driver(&self.old_key).ok_or(TreasuryError::UnknownWallet)?;
-        let stored_hash = Invitations::new(&books.treasury).find_recovery_code_hash(self.old_key)?;
-        let message = format!("the recovery code of driver={driver} is wrong, or the account has none");
-        ensure!(
-            stored_hash.as_ref() == Some(&self.recovery_code_hash),
-            ServiceError { kind: ErrorKind::Forbidden, message }
-        );
+        let driver = require_recovery_code(books, self.old_key, &self.recovery_code_hash)?;
         let record_count =
             AccountReader::new(&books.office).count_key_records_after(driver, *time - ROTATION_WINDOW_DAYS * DAY_S)?;
         ensure!(
@@ -170,7 +176,7 @@ impl Command for RotateKey {
     }
 }
 
-/// Revokes a member's phone and invitation. Its dry run also gives the exposure of [`ReplacePhone`].
+/// Revokes one phone or all of a member's, with their invitations. Its dry run also gives the exposure of [`ReplacePhone`].
 #[derive(Deserialize, Serialize)]
 pub struct Block {
     pub member: String,
@@ -182,20 +188,28 @@ impl Command for Block {
 
     fn run(self, context: &mut Context) -> anyhow::Result<AccountChange> {
         let change = context.books.describe_account(&self.member, context.time)?;
+        let Context { books, is_dry_run, time, .. } = context;
+        let members = Members::new(&books.treasury);
+        let (row, drivers) = (members.get_member(&self.member)?, members.list_drivers(&self.member)?);
         // An account that is blocked already may get no new record.
-        Invitations::new(&context.books.treasury)
-            .delete_invitation(&Members::new(&context.books.treasury).get_member(&self.member)?.format_key())?;
-        if !context.is_dry_run {
-            match context.books.may_lack_records()? {
-                true => AccountKeys::new(&mut context.books.office).sign_block(change.driver, context.time)?,
-                false => AccountKeys::new(&mut context.books.office).block_account(change.driver, context.time)?,
+        for &driver in &drivers {
+            Invitations::new(&books.treasury).delete_invitation(&members.get_owner(driver)?.format_key())?;
+        }
+        if row.phone_count > 0 {
+            Invitations::new(&books.treasury).delete_invitation(&row.format_key())?;
+            PhoneInvitations::new(&books.treasury).delete_invitations(&row.format_key(), None)?;
+        }
+        for driver in drivers.into_iter().filter(|_| !*is_dry_run) {
+            match books.may_lack_records()? {
+                true => AccountKeys::new(&mut books.office).sign_block(driver, *time)?,
+                false => AccountKeys::new(&mut books.office).block_account(driver, *time)?,
             }
         }
         Ok(change)
     }
 }
 
-/// Closes an account that has been blocked for `waiting_days`, or has never had a phone.
+/// Closes one phone or all of a member's, once they have been blocked for `waiting_days`. A member may have none.
 #[derive(Deserialize, Serialize)]
 pub struct CloseAccount {
     pub member: String,
@@ -216,19 +230,35 @@ impl Command for CloseAccount {
     const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<Closure> {
-        if Members::new(&context.books.treasury).get_member(&self.member)?.driver.is_none() {
-            context.books.require_all_records()?;
-            Members::new(&context.books.treasury).close_account_without_phone(&self.member)?;
+        let Context { books, is_dry_run, time, .. } = context;
+        books.require_all_records()?;
+        let members = Members::new(&books.treasury);
+        let (row, mut drivers) = (members.get_member(&self.member)?, members.list_drivers(&self.member)?);
+        if drivers.is_empty() {
+            members.close_membership(&self.member)?;
             return Ok(Closure { change: None, refund_minor: 0 });
         }
-        context.books.check_closure(&self.member, self.waiting_days, context.time)?;
-        let change = context.books.describe_account(&self.member, context.time)?;
-        let refund_minor =
-            Projections::new(&context.books.treasury).project_refund_minor(change.driver, &[], context.time)?;
-        if !context.is_dry_run {
-            AccountKeys::new(&mut context.books.office).close_account(change.driver, context.time)?;
-            context.books.refresh(context.time)?;
+        books.refresh(*time)?;
+        let mut refund_minor = 0;
+        if row.phone_count > 0 {
+            drivers.retain(|&driver| books.office.get_member(driver).is_ok_and(|member| !member.is_closed));
+            let account = SharedBalances::new(&books.treasury).find_account(&row.format_key(), *time)?;
+            refund_minor += account.map_or(0, |account| account.balance_minor);
         }
-        Ok(Closure { change: Some(change), refund_minor })
+        for &driver in &drivers {
+            books.check_closure(driver, self.waiting_days, *time)?;
+            refund_minor += Projections::new(&books.treasury).project_refund_minor(driver, &[], *time)?;
+        }
+        let change = books.describe_account(&self.member, *time)?;
+        if row.phone_count > 0 {
+            Members::new(&books.treasury).close_membership(&self.member)?;
+        }
+        if !*is_dry_run {
+            drivers
+                .into_iter()
+                .try_for_each(|driver| AccountKeys::new(&mut books.office).close_account(driver, *time))?;
+            books.refresh(*time)?;
+        }
+        Ok(Closure { change: Some(change), refund_minor: refund_minor.max(0) })
     }
 }

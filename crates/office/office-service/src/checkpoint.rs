@@ -37,8 +37,11 @@ pub(crate) fn load_checkpoint(directory: &OfficeDirectory, books: &mut Bookkeepe
 pub(crate) fn write_due_checkpoint(context: &mut Context) -> anyhow::Result<()> {
     if let Some(books) = Checkpoints::new(&mut context.books.office).encode_due_checkpoint() {
         let network = context.books.office.get_node().get_identity().network;
-        BooksCheckpointFile { network, release: RELEASE.into(), books }
-            .write(&context.directory.path.join(CHECKPOINT_FILE))?;
+        let (file, path) = (
+            BooksCheckpointFile { network, release: RELEASE.into(), books },
+            context.directory.path.join(CHECKPOINT_FILE),
+        );
+        context.books.office.lend_to_reads(move || file.write(&path))?;
     }
     Ok(())
 }

@@ -85,9 +85,8 @@ impl OfficeService {
             anyhow::Ok(Vec::from_iter(requests.into_iter().map(collect)))
         });
         books.treasury.set_temporary_storage(false)?;
-        let run_reads = books.office.get_read_runner();
         for (sender, result) in senders.into_iter().zip(results?) {
-            run_reads(&books.office);
+            books.office.run_waiting_reads();
             let reader = AccountReader::new(&books.office);
             _ = sender.send(result.and_then(|request| Ok(reader.build_update(request.key, request.last_record)?)));
         }

@@ -6,7 +6,7 @@ use cowbridge_phone::{Region, RemotePurchase};
 use cowbridge_protocol::{
     ChargerId, DriverId, MAX_AMOUNT_WH, MAX_GRANT_PART_COUNT, RESERVE, RecordNumber, TopUpRequest,
 };
-use cowbridge_treasury::{COLLECTION_TIMEOUT_S, Deliveries, HeldPayments, TreasuryError};
+use cowbridge_treasury::{COLLECTION_TIMEOUT_S, Deliveries, SharedBalances, TreasuryError};
 use serde::{Deserialize, Serialize};
 
 use crate::trip_needs::TripShare;
@@ -47,12 +47,13 @@ pub(crate) struct DeliveryQueue {
     /// Whether the duty delivers, and not the treasurer.
     is_automatic: bool,
     drivers: Option<std::vec::IntoIter<DriverId>>,
+    driver_count: u64,
     region: Option<Region>,
 }
 
 impl DeliveryQueue {
     pub fn new(is_automatic: bool) -> Self {
-        Self { is_automatic, drivers: None, region: None }
+        Self { is_automatic, drivers: None, driver_count: 0, region: None }
     }
 
     pub fn is_done(&self) -> bool {
@@ -64,13 +65,17 @@ impl DeliveryQueue {
         let (books, time, mut collections) = (&mut *context.books, context.time, Vec::new());
         if self.drivers.is_none() {
             let record_time = if self.is_automatic { time - COLLECTION_TIMEOUT_S } else { i64::MAX };
-            self.drivers = Some(Deliveries::new(&books.treasury).list_waiting_drivers(record_time)?.into_iter());
+            self.drivers = Some(Deliveries::new(&books.treasury).list_waiting_drivers(record_time, time)?.into_iter());
         }
+        let rest_count = self.drivers.as_ref().map_or(0, |drivers| drivers.len()) as u64;
+        self.driver_count = self.driver_count.max(rest_count);
+        books.progress.set_progress("delivering payments", self.driver_count - rest_count, self.driver_count);
         for driver in self.drivers.iter_mut().flatten().take(BATCH_DRIVER_COUNT) {
             // Since the last batch, the account may have been blocked, or its phone may have collected.
-            let (Some(key), amount_wh @ 1..) =
-                (books.office.get_member(driver)?.key, HeldPayments::new(&books.treasury).sum_collectable_wh(driver)?)
-            else {
+            let (Some(key), amount_wh @ 1..) = (
+                books.office.get_member(driver)?.key,
+                SharedBalances::new(&books.treasury).sum_collectable_wh(driver, time)?,
+            ) else {
                 continue;
             };
             let directory = books.office.get_node().get_replica().get_directory();

@@ -10,7 +10,7 @@ use cowbridge_office::{LogStarter, Office, ValidatorPlanner};
 use cowbridge_protocol::{ChargerId, PublicKey, SecretKey};
 use cowbridge_runtime::{FileFormat, GenesisFile, PortableFile, QuorumConfig, read_toml};
 use cowbridge_storage::FileDisk;
-use cowbridge_treasury::{RestoreHold, Treasury};
+use cowbridge_treasury::{ProgressTracker, RestoreHold, Treasury};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::load_checkpoint;
@@ -93,12 +93,18 @@ impl OfficeDirectory {
         Ok(Treasury::create(&self.get_database_path())?)
     }
 
-    pub(crate) fn run_query<Q: Query>(&self, query: Q, time: i64) -> anyhow::Result<Q::Output> {
+    pub(crate) fn run_query<Q: Query>(
+        &self,
+        query: Q,
+        progress: ProgressTracker,
+        time: i64,
+    ) -> anyhow::Result<Q::Output> {
         // A server of an earlier release would go on writing rows of its own schema.
         let lock = self.needs_migration()?.then(|| self.lock_secure_directory());
         let lock =
             lock.transpose().context("the treasury database is from an earlier release, and must be migrated")?;
-        let treasury = self.open_treasury()?;
+        let mut treasury = self.open_treasury()?;
+        treasury.progress = progress;
         drop(lock);
         treasury.read_atomically(|| Ok(query.run(&treasury, time)))?
     }

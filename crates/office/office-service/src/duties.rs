@@ -101,7 +101,10 @@ fn run_duty(
         DutyKind::Plans => {
             report.published_plans = ValidatorPlanner::new(&mut context.books.office).publish_proposal(context.time)?
         }
-        DutyKind::Reports => context.books.refresh(context.time)?,
+        DutyKind::Reports => {
+            context.books.refresh(context.time)?;
+            context.books.settle_phones(context.time)?
+        }
         // Two copies of the office with different base prices then do not answer each other's records at every contact.
         DutyKind::Tariffs => crate::tariffs::renew_tariffs(context, Some(cowbridge_treasury::DAY_S))?,
         DutyKind::Delivery => queue.deliver_batch(context, &mut report.delivery)?,

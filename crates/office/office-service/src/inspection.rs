@@ -1,20 +1,22 @@
 //! What only the office's memory has: payments that are not final, and the location of credit. Nothing is changed.
 
+use std::collections::BTreeMap;
+
 pub use cowbridge_office::PendingSession;
 use cowbridge_office::{CreditPositions, PendingEntries, Reserves};
-use cowbridge_protocol::DriverId;
-use cowbridge_treasury::{Projections, Statement};
+use cowbridge_treasury::{Members, Projections, Statement};
 use serde::{Deserialize, Serialize};
 
 use crate::{Command, Context, MemberCredit};
 
 #[derive(Deserialize, Serialize)]
-pub struct InspectDriver {
-    pub driver: DriverId,
+pub struct InspectMember {
+    /// A member with all of their phones, or one phone.
+    pub member: String,
 }
 
 #[derive(Deserialize, Serialize)]
-pub struct DriverActivity {
+pub struct MemberActivity {
     /// Charger names with the credit there, according to the final ledger.
     pub holdings_wh: Vec<(String, i64)>,
     /// The credit that waits at the office.
@@ -25,25 +27,34 @@ pub struct DriverActivity {
     pub refund_minor: Option<i64>,
 }
 
-impl Command for InspectDriver {
-    type Output = DriverActivity;
+impl Command for InspectMember {
+    type Output = MemberActivity;
     const SUPPORTS_DRY_RUN: bool = true;
 
-    fn run(self, context: &mut Context) -> anyhow::Result<DriverActivity> {
-        let office = &context.books.office;
-        office.get_member(self.driver)?;
-        let (projections, sales) =
-            (Projections::new(&context.books.treasury), PendingEntries::new(office).list_pending_sales_of(self.driver));
-        let statement = projections.project_statement(self.driver, &sales, context.time)?;
-        let refund_minor = (statement.member.is_closed && statement.closing.written_off_minor != 0)
-            .then(|| projections.project_refund_minor(self.driver, &sales, context.time))
-            .transpose()?;
-        Ok(DriverActivity {
-            holdings_wh: CreditPositions::new(office).locate_credit(self.driver),
-            reserve_wh: Reserves::new(office).get_reserve_wh(self.driver),
-            statement,
-            refund_minor,
-        })
+    fn run(self, context: &mut Context) -> anyhow::Result<MemberActivity> {
+        let (office, treasury) = (&context.books.office, &context.books.treasury);
+        let (drivers, projections) = (Members::new(treasury).list_drivers(&self.member)?, Projections::new(treasury));
+        let (mut sales, mut holdings_wh, mut reserve_wh) = (Vec::new(), BTreeMap::<_, i64>::new(), 0_u32);
+        for &driver in &drivers {
+            let is_closed = office.get_member(driver)?.is_closed;
+            sales.push(PendingEntries::new(office).list_pending_sales_of(driver));
+            if drivers.len() == 1 || !is_closed {
+                for (charger, amount_wh) in CreditPositions::new(office).locate_credit(driver) {
+                    *holdings_wh.entry(charger).or_default() += amount_wh;
+                }
+                reserve_wh = reserve_wh.saturating_add(Reserves::new(office).get_reserve_wh(driver));
+            }
+        }
+        let statement = projections.project_statement(&self.member, &sales, context.time)?;
+        let refund_minor = match (&drivers[..], &sales[..]) {
+            (&[driver], [sales]) if statement.member.is_closed && statement.closing.written_off_minor != 0 => {
+                Some(projections.project_refund_minor(driver, sales, context.time)?)
+            }
+            _ => None,
+        };
+        let mut holdings_wh = Vec::from_iter(holdings_wh);
+        holdings_wh.sort_by_key(|&(_, amount_wh)| -amount_wh);
+        Ok(MemberActivity { holdings_wh, reserve_wh, statement, refund_minor })
     }
 }
 

@@ -1,10 +1,12 @@
 //! Single-use codes with which members enrol a phone without a clerk.
 
 use anyhow::{Context as _, ensure};
-use cowbridge_office::{AccountKeys, Office};
+use cowbridge_office::{AccountKeys, Office, PhoneTerms};
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{CODE_ALPHABET, DriverId, PublicKey, TopUpRequest};
-use cowbridge_treasury::{DAY_S, InvitationRow, Invitations, Members, Prices, Treasury};
+use cowbridge_treasury::{
+    DAY_S, InvitationRow, Invitations, Members, PhoneInvitationRow, PhoneInvitations, Prices, Treasury,
+};
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,19 @@ pub struct Invitation {
     /// Opens the app with the code filled in.
     pub url: String,
     pub expiry_time: i64,
+}
+
+impl Invitation {
+    pub(crate) fn generate(member_id: String, name: String, app_url: &str, time: i64) -> Self {
+        let code = generate_code();
+        Self {
+            member_id,
+            name,
+            url: format!("{app_url}/#/join?code={code}"),
+            code,
+            expiry_time: time + INVITATION_LIFETIME_S,
+        }
+    }
 }
 
 /// Sixteen characters hold 80 random bits.
@@ -56,20 +71,27 @@ impl Context<'_> {
 
     fn invite_member(&self, request: &CreateInvitation, app_url: &str) -> anyhow::Result<Invitation> {
         let (key, treasury) = (&request.member, &self.books.treasury);
-        let member = Members::new(treasury).get_member(key)?;
+        let members = Members::new(treasury);
+        let mut member = members.get_member(key)?;
         ensure!(!member.is_closed, "the account of member {key:?} is closed");
         ensure!(
-            member.driver.is_none() || request.replaces_phone,
-            "member {key:?} already has a phone; confirm that the invitation replaces it (--replace-phone)"
+            member.driver.is_none() && member.phone_count == 0 || request.replaces_phone,
+            "member {key:?} already has a phone; confirm that the invitation replaces it (--replace-phone), or invite a \
+             further one (`office phones invite`)"
         );
-        let member_id = member.member_id.with_context(|| format!("driver {key} belongs to no member"))?;
+        if member.phone_count > 0 {
+            member = members.get_owner(members.get_driver(key)?)?;
+        }
+        let member_id =
+            members.get_payer(key)?.member_id.with_context(|| format!("driver {key} belongs to no member"))?;
         // The app shows money from its first screen on.
         Prices::new(treasury).get_currency()?;
-        let (code, expiry_time) = (generate_code(), self.time + INVITATION_LIFETIME_S);
-        let row = InvitationRow { member_id, expiry_time, replaced_enrolment: self.identify_enrolment(member.driver)? };
-        Invitations::new(treasury).insert_invitation(&hash_code(&code), &row)?;
-        let (name, url) = (member.name.unwrap_or_default(), format!("{app_url}/#/join?code={code}"));
-        Ok(Invitation { member_id: row.member_id, name, code, url, expiry_time })
+        let invitation = Invitation::generate(member_id, member.name.clone().unwrap_or_default(), app_url, self.time);
+        let replaced_enrolment = self.identify_enrolment(member.driver)?;
+        let row =
+            InvitationRow { member_id: member.format_key(), expiry_time: invitation.expiry_time, replaced_enrolment };
+        Invitations::new(treasury).insert_invitation(&hash_code(&invitation.code), &row)?;
+        Ok(invitation)
     }
 }
 
@@ -167,15 +189,19 @@ impl Command for RedeemInvitation {
             kind: ErrorKind::Forbidden,
             message: "the invitation code is wrong, used or expired".into(),
         };
+        if let Some(code_hash) = &self.recovery_code_hash {
+            Invitations::new(&context.books.treasury).insert_recovery_code(key, code_hash)?;
+        }
+        if let Some(row) = PhoneInvitations::new(&context.books.treasury).take_invitation(&self.code_hash, time)? {
+            let PhoneInvitationRow { member_id, name, monthly_limit_minor, .. } = row;
+            return context.enroll_phone(&member_id, &PhoneTerms { name, monthly_limit_minor }, key).map(|_| member_id);
+        }
         let InvitationRow { member_id, replaced_enrolment, .. } = Invitations::new(&context.books.treasury)
             .find_invitation(&self.code_hash, time)?
             .ok_or_else(reject_code)?;
         let driver = Members::new(&context.books.treasury).get_member(&member_id)?.driver;
         ensure!(context.identify_enrolment(driver)? == replaced_enrolment, reject_code());
         Invitations::new(&context.books.treasury).delete_invitation(&member_id)?;
-        if let Some(code_hash) = &self.recovery_code_hash {
-            Invitations::new(&context.books.treasury).insert_recovery_code(key, code_hash)?;
-        }
         if let Some(driver) = driver {
             AccountKeys::new(&mut context.books.office).replace_key(driver, key, time)?;
         } else {

@@ -51,6 +51,7 @@ mod mirror_alarm;
 mod mirror_ledger;
 pub mod money;
 pub mod outages;
+pub mod phones;
 mod planning;
 pub mod prices;
 pub mod releases;
@@ -77,7 +78,7 @@ pub use bookkeeper::{
     AccountChange, Bookkeeper, Collection, DeskTopUp, MemberCredit, OfficeHandle, RetirementCause, RetirementNotice,
     TopUps,
 };
-pub use client::OfficeClient;
+pub use client::{OfficeClient, watch_progress};
 pub use daemon::{Daemon, Frontend};
 pub use directory::OfficeDirectory;
 pub use error::{ErrorKind, ServiceError};

@@ -5,7 +5,7 @@ use cowbridge_treasury::{
     Backlog, ChargerDetails, ChargerIndex, ChargerRow, Currency, HostStatement, HostStatements, Journal, LagDay,
     MemberRow, NetworkReports, OpenItems, Organization, Overviews, Paged, PaymentMatch, Payments, PeriodRow, Prices,
     SearchPattern, Searcher, SessionKey, SessionRow, Standing, Statement, StatementSummary, Statements, Status,
-    TariffRow, Treasury, TreasuryError,
+    TariffRow, Treasury, TreasuryError, count_page_rows,
 };
 use serde::{Deserialize, Serialize};
 
@@ -145,20 +145,37 @@ implement_query!(GetJournal -> String, |request, treasury| {
     String::from_utf8(csv)?
 });
 
-/// Returns the statements of a closed period whose name, member or number matches `text`.
+/// Returns all statements of a closed period.
 #[derive(Deserialize, Serialize)]
 pub struct ListStatements {
     pub period: u32,
-    pub text: String,
 }
 
 implement_query!(ListStatements -> Vec<StatementSummary>, |request, treasury| {
-    let (mut summaries, pattern) = (HostStatements::new(treasury).list_statements(request.period, 0, u32::MAX)?, SearchPattern::new(&request.text));
-    summaries.retain(|StatementSummary { number, member, name, .. }| {
-        let [member, name] = [member, name].map(|text| text.as_deref().unwrap_or_default());
-        pattern.matches(&format!("{number} {member} {name}"))
-    });
-    summaries
+    HostStatements::new(treasury).list_statements(request.period, |_| true, usize::MAX)?
+});
+
+/// Returns the statements of a closed period whose name, member or number matches `text`.
+#[derive(Deserialize, Serialize)]
+pub struct SearchStatements {
+    pub period: u32,
+    pub text: String,
+    /// Each of these must be equal, if it is given.
+    pub number: Option<u64>,
+    pub member: Option<String>,
+    pub page_index: u32,
+}
+
+implement_query!(SearchStatements -> Paged<StatementSummary>, |request, treasury| {
+    let pattern = SearchPattern::new(&request.text);
+    let is_match = |StatementSummary { number, member, name, .. }: &StatementSummary| {
+        request.number.is_none_or(|expected| expected == *number)
+            && (request.member.is_none() || request.member == *member)
+            && pattern.matches(&format!("{number} {} {}", member.as_deref().unwrap_or_default(), name.as_deref().unwrap_or_default()))
+    };
+    let is_unique = request.number.is_some() || request.member.is_some();
+    let max_count = if is_unique { 1 } else { count_page_rows(request.page_index) };
+    Paged::select(HostStatements::new(treasury).list_statements(request.period, is_match, max_count)?, request.page_index)
 });
 
 /// Returns the statement of each summary that [`ListStatements`] has returned.

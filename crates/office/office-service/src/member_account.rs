@@ -1,7 +1,7 @@
 //! What a member's app reads from the office.
 
 use cowbridge_protocol::DriverId;
-use cowbridge_treasury::{AccountRevision, HeldPayments, MemberAccount, MemberAccounts, Treasury};
+use cowbridge_treasury::{AccountRevision, MemberAccount, MemberAccounts, SharedBalances, Treasury};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,6 @@ impl OfficeService {
     }
 
     pub fn sum_collectable_wh(&self, driver: DriverId) -> anyhow::Result<i64> {
-        self.read_treasury(driver, |treasury| HeldPayments::new(treasury).sum_collectable_wh(driver))
+        self.read_treasury(driver, |treasury| SharedBalances::new(treasury).sum_collectable_wh(driver, self.get_time()))
     }
 }

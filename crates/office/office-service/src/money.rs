@@ -5,7 +5,7 @@ use cowbridge_protocol::MAX_AMOUNT_WH;
 use cowbridge_treasury::banking::Decisions;
 use cowbridge_treasury::{
     Correction, HostStatements, MakeGoodOutcome, Organization, Payments, Payouts, Periods, Reconciliation, Reversal,
-    Reversals, Tenures,
+    Tenures,
 };
 use serde::{Deserialize, Serialize};
 
@@ -150,8 +150,7 @@ impl Command for RefundAccount {
     fn run(self, context: &mut Context) -> anyhow::Result<Reversal> {
         context.books.require_all_records()?;
         context.books.refresh(context.time)?;
-        context.books.require_final_sessions(&self.member)?;
-        Ok(Reversals::new(&context.books.treasury, context.time).refund_account(&self.member, self.is_forfeited)?)
+        Ok(context.books.refund_account(&self.member, self.is_forfeited, context.time)?)
     }
 }
 
@@ -207,6 +206,9 @@ impl Command for ClosePeriod {
         let open_period = Periods::new(&context.books.treasury).resolve_period(None)?;
         let period = self.expected_period.unwrap_or(open_period);
         ensure!(period == open_period, "period={period} is already closed");
+        if !context.is_dry_run {
+            context.books.forget_balance_cursor();
+        }
         context.books.refresh(context.time)?;
         // A dry run predicts the figures of the close, so it keeps contacts waiting, and must be short.
         if !context.is_dry_run {

@@ -200,7 +200,7 @@ impl Query for ExportStatements {
 
     fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<usize> {
         let (period, summaries) =
-            (self.period, HostStatements::new(treasury).list_statements(self.period, 0, u32::MAX)?);
+            (self.period, HostStatements::new(treasury).list_statements(self.period, |_| true, usize::MAX)?);
         ensure!(
             Periods::new(treasury).find_close_time(period)?.is_some(),
             "period={period} is open; `office close-period` issues its statements"
@@ -209,10 +209,25 @@ impl Query for ExportStatements {
             Ok(serde_json::to_string(&IssuedStatement::build(treasury, period, summary)?)?)
         };
         write_output_file(&self.output, |file| {
-            summaries
-                .iter()
+            treasury
+                .progress
+                .track("writing statements", &summaries)
                 .try_for_each(|summary| writeln!(file, "{}", encode_statement(summary).map_err(io::Error::other)?))
         })?;
         Ok(summaries.len())
+    }
+}
+
+/// Like [`GetMember`], but one of several phones stands for its member.
+#[derive(Deserialize, Serialize)]
+pub struct GetPayer {
+    pub member: String,
+}
+
+impl Query for GetPayer {
+    type Output = MemberRow;
+
+    fn run(self, treasury: &Treasury, _time: i64) -> anyhow::Result<MemberRow> {
+        Ok(Members::new(treasury).get_payer(&self.member)?)
     }
 }

@@ -227,7 +227,7 @@ define_actions! {
     Command imports::ImportMembers,
     Command imports::ImportPayments,
 
-    Command inspection::InspectDriver,
+    Command inspection::InspectMember,
     Command inspection::ListMemberCredit,
     Command inspection::ListPendingSessions,
 
@@ -254,6 +254,7 @@ define_actions! {
     Query lookup::ListTariffs,
     Query lookup::SearchMembers,
     Query lookup::SearchPayments,
+    Query lookup::SearchStatements,
 
     Query member_account::GetMemberAccount,
 
@@ -272,6 +273,14 @@ define_actions! {
     Command outages::DeclareOutage,
     Command outages::ListOutages,
 
+    Command phones::AddPhone,
+    Command phones::ChangePhone,
+    Query phones::FindSharedAccount,
+    Command phones::InviteOwnPhone,
+    Command phones::InvitePhone,
+    Command phones::RemovePhone,
+    Command phones::RevokePhoneInvitation,
+
     Command prices::SetPrice,
     Command prices::WithdrawPrice,
 
@@ -284,6 +293,7 @@ define_actions! {
     Query reports::ExportStatements,
     Query reports::GetCurrency,
     Query reports::GetMember,
+    Query reports::GetPayer,
     Query reports::GetStatement,
     Query reports::GetStatus,
     Query reports::ListMakeGoods,

@@ -363,6 +363,6 @@ impl Dispatcher for Invocation<'_> {
     }
 
     fn run_query<Q: Query>(&self, query: Q) -> anyhow::Result<Q::Output> {
-        self.service.directory.run_query(query, self.service.get_time())
+        self.service.directory.run_query(query, ProgressTracker::default(), self.service.get_time())
     }
 }

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
     Annex, ChargerId, DriverId, GrantSlip, GrantTotals, PrivateRecord, PublicKey, Record, RecordNumber, RecordSummary,
     WalletUpdate,
 };
 
 use crate::repayment_slips::list_repayment_slips;
-use crate::{Allowances, ChargerOutages, Destinations, IssuedGrant, Member, Office, OfficeError};
+use crate::{Allowances, ChargerOutages, Destinations, IssuedGrant, Member, Office, OfficeError, PhoneTerms};
 
 /// Why the office does not accept a key.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -152,7 +153,9 @@ impl<'a> AccountReader<'a> {
         let directory = self.office.node.get_replica().get_directory();
         let chargers = chargers.iter().flat_map(|&id| [id].into_iter().chain(directory.list_successors(id)));
         let records = chargers.flat_map(|id| [directory.find_succession(id), directory.get_enrolment(id)]).flatten();
-        let unreplaced = directory.list_chargers().map(|(id, _)| id).filter(|&id| !directory.is_replaced(id));
+        let unreplaced = directory
+            .list_replacement_parties()
+            .filter(|&id| directory.get_charger(id).is_some() && !directory.is_replaced(id));
         let records = records.chain(unreplaced.filter_map(|id| directory.find_succession(id)));
         BTreeMap::from_iter(records.map(|record| (record.value.number, record.clone()))).into_values().collect()
     }
@@ -197,24 +200,38 @@ impl<'a> AccountKeys<'a> {
 
     /// Enrols a new driver. Enrolling a driver's current key again changes nothing.
     pub fn enroll_driver(&mut self, key: PublicKey, time: i64) -> Result<WalletUpdate, OfficeError> {
-        self.enroll_key(key, None, time)
+        self.enroll_key(key, Annex::default(), time)
     }
 
     /// Like [`Self::enroll_driver`]. This and all later key records of the driver name the member, so that a restored
     /// office learns whose phone it is.
     pub fn enroll_member(&mut self, key: PublicKey, member_id: &str, time: i64) -> Result<WalletUpdate, OfficeError> {
-        self.enroll_key(key, Some(AccountReader::new(self.office).hash_member_id(member_id)), time)
+        let member_hash = Some(AccountReader::new(self.office).hash_member_id(member_id));
+        self.enroll_key(key, Annex { member_hash, ..Annex::default() }, time)
     }
 
-    fn enroll_key(
+    /// Like [`Self::enroll_member`], for a further phone.
+    pub fn enroll_phone(
         &mut self,
         key: PublicKey,
-        member_hash: Option<[u8; 8]>,
+        member_id: &str,
+        terms: &PhoneTerms,
         time: i64,
     ) -> Result<WalletUpdate, OfficeError> {
+        let member_hash = Some(AccountReader::new(self.office).hash_member_id(member_id));
+        self.enroll_key(key, Annex { member_hash, office_data: encode(terms), ..Annex::default() }, time)
+    }
+
+    /// Returns what the driver's enrolment states about its member. Any key record can be the first to come back.
+    fn repeat_enrolment(&self, driver: DriverId) -> Annex {
+        let office_data = self.office.find_phone_terms(driver).as_ref().map_or(Vec::new(), encode);
+        Annex { member_hash: AccountReader::new(self.office).find_member_hash(driver), office_data, ..Annex::default() }
+    }
+
+    fn enroll_key(&mut self, key: PublicKey, annex: Annex, time: i64) -> Result<WalletUpdate, OfficeError> {
         let enrolled_driver = self.office.get_registry()?.keys.get(&key).copied();
         let driver = enrolled_driver.unwrap_or_else(|| self.office.allocate_driver(time));
-        self.assign_key(driver, key, Annex { member_hash, ..Annex::default() }, time)
+        self.assign_key(driver, key, annex, time)
     }
 
     /// Gives a driver's account to a new wallet, which also unblocks it. The old key works at a charger until the
@@ -246,8 +263,7 @@ impl<'a> AccountKeys<'a> {
         {
             self.office.sign_private(&PrivateRecord::ConfirmKey { driver, key }, time)?;
         }
-        let member_hash = AccountReader::new(self.office).find_member_hash(driver);
-        self.assign_key(driver, key, Annex { member_hash, is_rotation: !is_confirmed, ..Annex::default() }, time)
+        self.assign_key(driver, key, Annex { is_rotation: !is_confirmed, ..self.repeat_enrolment(driver) }, time)
     }
 
     /// Revokes the driver's key wherever the record arrives. Only [`Self::replace_key`] undoes it.
@@ -258,12 +274,8 @@ impl<'a> AccountKeys<'a> {
     /// Like [`Self::block_account`], but it also signs for a blocked account, which a lost record may have unblocked.
     pub fn sign_block(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
         if !self.office.get_member(driver)?.is_closed {
-            let member_hash = AccountReader::new(self.office).find_member_hash(driver);
-            self.office.sign_with_annex(
-                &PrivateRecord::DriverKey { driver, key: None },
-                Annex { member_hash, ..Annex::default() },
-                time,
-            )?;
+            let annex = self.repeat_enrolment(driver);
+            self.office.sign_with_annex(&PrivateRecord::DriverKey { driver, key: None }, annex, time)?;
         }
         Ok(())
     }

@@ -49,6 +49,14 @@ impl Balance {
     }
 }
 
+/// A state of the books of one running office. See [`Balances::list_changed_balances`].
+pub struct BalanceCursor {
+    change_count: usize,
+    revision: u64,
+    /// Those whose balance also depends on the standing of chargers, on statements or on the treasurer's decisions.
+    volatile_drivers: Vec<DriverId>,
+}
+
 /// What has left one account along one branch of a log.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Outflow {
@@ -134,6 +142,10 @@ pub(crate) struct Books {
     pub flows: FlowTable,
     /// The entries that the last checkpoint covers.
     pub checkpoint_entry_count: u64,
+    /// Whether `states` has all final entries, and the node has not changed since.
+    pub is_current: bool,
+    /// Counts the calls of [`Office::catch_up_books`] that may have applied entries.
+    revision: u64,
 }
 
 #[derive(Default)]
@@ -142,6 +154,8 @@ pub(crate) struct FlowTable {
     pub by_charger: BTreeMap<ChargerId, HashMap<DriverId, Flows>>,
     /// The inverse of `by_charger`.
     chargers_by_driver: HashMap<DriverId, Vec<ChargerId>>,
+    /// The [`Books::revision`] of each driver's last posting.
+    revisions: HashMap<DriverId, u64>,
 }
 
 impl FlowTable {
@@ -150,7 +164,7 @@ impl FlowTable {
         for (&charger, flows) in &by_charger {
             flows.keys().for_each(|&driver| chargers_by_driver.entry(driver).or_default().push(charger));
         }
-        Self { by_charger, chargers_by_driver }
+        Self { by_charger, chargers_by_driver, revisions: HashMap::new() }
     }
 
     fn get_flows_mut(&mut self, charger: ChargerId, driver: DriverId) -> &mut Flows {
@@ -165,40 +179,56 @@ impl Office {
     /// Applies the entries that have become final since the last call. Fails if the data directory lacks entries that
     /// were final before; what has been applied is then still a prefix of each final log.
     pub(crate) fn catch_up_books(&mut self) -> Result<(), OfficeError> {
-        let (replica, Books { states, loans, flows, .. }) = (self.node.get_replica(), &mut self.books);
-        states.extend(ChargerId::range(states.len() as u32..replica.count_logs()).map(LogState::new));
-        let mut incomplete_count = 0;
-        for (log, state) in ChargerId::enumerate(states) {
-            let account_count = state.count_accounts();
-            let is_replayed = replica.replay_final_entries(state, |entry: AppliedEntry| {
-                for Posting { driver, kind } in entry.postings {
-                    flows.get_flows_mut(log, *driver).outflow.apply(kind);
-                    track_loan(loans, entry.state, *driver, kind);
-                    match *kind {
-                        PostingKind::Recall { amount_wh, .. } => {
-                            flows.get_flows_mut(RESERVE, *driver).incoming_wh += i64::from(amount_wh);
-                        }
-                        PostingKind::TransferOut { destination, amount_wh } => {
-                            flows.get_flows_mut(destination, *driver).incoming_wh += i64::from(amount_wh);
-                        }
-                        PostingKind::RedeemVoucher { .. } => {
-                            let key = entry.state.get_vouchers().find_guest_key(*driver);
-                            key.into_iter().for_each(|key| self.registry.add_guest(*driver, key));
-                        }
-                        PostingKind::TransferIn { amount_wh, .. } => {
-                            flows.get_flows_mut(log, *driver).taken_in_wh += i64::from(amount_wh);
-                        }
-                        _ => {}
-                    }
-                }
-            });
-            for (index, driver) in (account_count..).map_while(|index| Some((index, state.get_driver(index)?))) {
-                flows.get_flows_mut(log, driver).account_index = Some(index);
-            }
-            let is_recovering = self.node.get_log_status(log).is_some_and(|status| status.is_recovering);
-            incomplete_count += usize::from(!is_replayed || is_recovering);
+        let (replica, books) = (self.node.get_replica(), &mut self.books);
+        let is_behind = |state: &LogState| state.get_length() < replica.get_final_length(state.get_log());
+        if books.is_current {
+            debug_assert!(!books.states.iter().any(is_behind), "the node has changed, and `is_current` was not reset");
+            return Ok(());
         }
+        books.states.extend(ChargerId::range(books.states.len() as u32..replica.count_logs()).map(LogState::new));
+        books.revision += 1;
+        let mut incomplete_count = 0;
+        for log in ChargerId::range(0..replica.count_logs()) {
+            self.run_waiting_reads();
+            let is_recovering = self.node.get_log_status(log).is_some_and(|status| status.is_recovering);
+            incomplete_count += usize::from(!self.catch_up_log(log) || is_recovering);
+        }
+        self.books.is_current = incomplete_count == 0;
         if incomplete_count == 0 { Ok(()) } else { Err(OfficeError::LedgerIncomplete { log_count: incomplete_count }) }
+    }
+
+    /// Returns whether the data directory has all final entries of `log`.
+    fn catch_up_log(&mut self, log: ChargerId) -> bool {
+        let (replica, Books { states, loans, flows, revision, .. }) = (self.node.get_replica(), &mut self.books);
+        let state = &mut states[log];
+        let account_count = state.count_accounts();
+        let is_replayed = replica.replay_final_entries(state, |entry: AppliedEntry| {
+            for Posting { driver, kind } in entry.postings {
+                flows.get_flows_mut(log, *driver).outflow.apply(kind);
+                flows.revisions.insert(*driver, *revision);
+                track_loan(loans, entry.state, *driver, kind);
+                match *kind {
+                    PostingKind::Recall { amount_wh, .. } => {
+                        flows.get_flows_mut(RESERVE, *driver).incoming_wh += i64::from(amount_wh);
+                    }
+                    PostingKind::TransferOut { destination, amount_wh } => {
+                        flows.get_flows_mut(destination, *driver).incoming_wh += i64::from(amount_wh);
+                    }
+                    PostingKind::RedeemVoucher { .. } => {
+                        let key = entry.state.get_vouchers().find_guest_key(*driver);
+                        key.into_iter().for_each(|key| self.registry.add_guest(*driver, key));
+                    }
+                    PostingKind::TransferIn { amount_wh, .. } => {
+                        flows.get_flows_mut(log, *driver).taken_in_wh += i64::from(amount_wh);
+                    }
+                    _ => {}
+                }
+            }
+        });
+        for (index, driver) in (account_count..).map_while(|index| Some((index, state.get_driver(index)?))) {
+            flows.get_flows_mut(log, driver).account_index = Some(index);
+        }
+        is_replayed
     }
 }
 
@@ -223,6 +253,7 @@ impl<'a> CreditPositions<'a> {
             .chain(accepted)
             .copied()
             .filter(|&driver| self.office.registry.members.contains_key(&driver))
+            .inspect(|_| self.office.run_waiting_reads())
             .collect()
     }
 
@@ -306,6 +337,7 @@ impl<'a> CreditPositions<'a> {
     pub fn list_sales_wh(self) -> Vec<(ChargerId, i64)> {
         let books = &self.office.books;
         let sum_final_wh = |state: &LogState| {
+            self.office.run_waiting_reads();
             let flows = books.flows.by_charger.get(&state.get_log()).into_iter().flat_map(HashMap::values);
             let debts_wh = state.get_advances().list_debts().map(|(_, debt_wh)| i64::from(debt_wh));
             (state.get_log(), flows.map(|flows| flows.outflow.spent_wh).chain(debts_wh).sum::<i64>())
@@ -320,6 +352,7 @@ impl<'a> CreditPositions<'a> {
     /// Returns each closed account's credit that a charger can still sell, because no final recall has taken it.
     pub fn list_unrecalled_credit(self) -> Vec<(DriverId, i64)> {
         let sum_unrecalled_wh = |driver| {
+            self.office.run_waiting_reads();
             let holdings = self.list_holdings(driver).into_iter();
             let holdings = holdings.filter(|&(charger, _)| {
                 self.office.node.is_in_good_standing(charger) && !PendingLogs::new(self.office).is_unissued(charger)
@@ -437,52 +470,79 @@ impl<'a> Balances<'a> {
 
     /// Returns the balance of every driver, in the order of their numbers.
     pub fn list_balances(&mut self) -> Result<Vec<Balance>, OfficeError> {
-        self.list_balances_in_steps(|_| {})
+        Ok(self.list_changed_balances(None)?.0)
     }
 
-    /// Like [`Self::list_balances`], and calls `between_steps` before each driver.
-    pub fn list_balances_in_steps(&mut self, between_steps: impl Fn(&Office)) -> Result<Vec<Balance>, OfficeError> {
+    /// Like [`Self::list_balances`], but it leaves out most of the balances that are as they were at `cursor`.
+    pub fn list_changed_balances(
+        &mut self,
+        cursor: Option<&BalanceCursor>,
+    ) -> Result<(Vec<Balance>, BalanceCursor), OfficeError> {
         let stranded = Replacements::new(self.office).list_stranded_credit()?;
         self.office.catch_up_books()?;
+        let Office { books, registry, .. } = &*self.office;
         let in_doubt_wh: HashMap<_, _> =
             stranded.iter().map(|credit| ((credit.driver, credit.charger), credit.in_doubt_wh)).collect();
-        let mut balances = BTreeMap::new();
-        for (&driver, member) in &self.office.registry.members {
-            between_steps(self.office);
-            let mut balance = Balance {
-                driver,
-                granted_wh: CreditPositions::new(self.office).sum_granted_wh(driver),
-                ..Balance::default()
-            };
-            for charger in CreditPositions::new(self.office).list_chargers_of(driver) {
-                let mut position = CreditPositions::new(self.office).get_position(driver, charger);
-                let written_off_wh = if member.is_closed {
-                    position.sum_credit_wh().max(0)
-                } else {
-                    in_doubt_wh.get(&(driver, charger)).copied().unwrap_or(0)
-                };
-                position.cancel_credit(written_off_wh);
-                balance.granted_wh += position.surplus_wh + position.redeemed_wh;
-                balance.spent_wh += position.outflow.spent_wh + position.late_wh;
-                balance.escrow_wh += position.escrow_wh;
-                balance.in_transit_wh += position.in_transit_wh;
-                balance.written_off_wh += written_off_wh;
-            }
-            balances.insert(driver, balance);
-        }
-        let books = &self.office.books;
         let debtors = books
             .states
             .iter()
             .flat_map(|state| state.get_advances().list_debts().map(|(driver, _)| (driver, state.get_log())));
         let late_debtors = books.late_debt_changes.keys().copied().filter(|key| key.1.to_index() < books.states.len());
-        for (driver, charger) in BTreeSet::from_iter(debtors.chain(late_debtors)) {
-            let Some(balance) = balances.get_mut(&driver) else { continue };
+        let debtors = BTreeSet::from_iter(debtors.chain(late_debtors));
+        let accounts =
+            in_doubt_wh.keys().chain(&debtors).chain(books.accepted_sales.keys()).chain(books.compensations_wh.keys());
+        let volatile_drivers = Vec::from_iter(accounts.chain(books.late_debt_changes.keys()).map(|account| account.0));
+        let mut drivers = match cursor {
+            None => Vec::from_iter(registry.members.keys().copied()),
+            Some(cursor) => {
+                let posted = books.flows.revisions.iter().filter(|(_, revision)| **revision > cursor.revision);
+                let recorded = registry.changed_drivers[cursor.change_count..].iter();
+                posted
+                    .map(|(driver, _)| driver)
+                    .chain(recorded)
+                    .chain(&volatile_drivers)
+                    .chain(&cursor.volatile_drivers)
+                    .copied()
+                    .collect()
+            }
+        };
+        drivers.sort_unstable();
+        drivers.dedup();
+        let mut balances =
+            Vec::from_iter(drivers.into_iter().filter_map(|driver| self.find_balance(driver, &in_doubt_wh)));
+        for (driver, charger) in debtors {
+            self.office.run_waiting_reads();
+            let Ok(index) = balances.binary_search_by_key(&driver, |balance| balance.driver) else { continue };
             let terms = self.assess_account(driver, charger);
-            balance.debt_wh += terms.advanced_wh;
-            balance.forgiven_wh += terms.forgiven_wh;
+            balances[index].debt_wh += terms.advanced_wh;
+            balances[index].forgiven_wh += terms.forgiven_wh;
         }
-        Ok(balances.into_values().collect())
+        Ok((
+            balances,
+            BalanceCursor { change_count: registry.changed_drivers.len(), revision: books.revision, volatile_drivers },
+        ))
+    }
+
+    /// Returns the balance of an enrolled driver, without debts.
+    fn find_balance(&self, driver: DriverId, in_doubt_wh: &HashMap<(DriverId, ChargerId), i64>) -> Option<Balance> {
+        self.office.run_waiting_reads();
+        let (member, positions) = (self.office.registry.members.get(&driver)?, CreditPositions::new(self.office));
+        let mut balance = Balance { driver, granted_wh: positions.sum_granted_wh(driver), ..Balance::default() };
+        for charger in positions.list_chargers_of(driver) {
+            let mut position = positions.get_position(driver, charger);
+            let written_off_wh = if member.is_closed {
+                position.sum_credit_wh().max(0)
+            } else {
+                in_doubt_wh.get(&(driver, charger)).copied().unwrap_or(0)
+            };
+            position.cancel_credit(written_off_wh);
+            balance.granted_wh += position.surplus_wh + position.redeemed_wh;
+            balance.spent_wh += position.outflow.spent_wh + position.late_wh;
+            balance.escrow_wh += position.escrow_wh;
+            balance.in_transit_wh += position.in_transit_wh;
+            balance.written_off_wh += written_off_wh;
+        }
+        Some(balance)
     }
 
     /// Returns each driver's credit at `charger`, in escrow or on its way there.

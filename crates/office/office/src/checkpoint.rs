@@ -2,6 +2,7 @@
 
 use cowbridge_ledger::LogState;
 use cowbridge_protocol::codec::{decode, encode};
+use serde::{Serialize, Serializer};
 
 use crate::Office;
 use crate::books::FlowTable;
@@ -11,6 +12,15 @@ const VERSION_4_PREFIX: [u8; 4] = [0, 0, 0, 4];
 
 fn count_entries(states: &[LogState]) -> u64 {
     states.iter().map(|state| u64::from(state.get_length())).sum()
+}
+
+/// Encodes like the sequence or the map of its items, and lets wallets be answered between them.
+struct Steps<'a, I>(I, &'a Office);
+
+impl<I: Clone + Iterator<Item: Serialize>> Serialize for Steps<'_, I> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.clone().inspect(|_| self.1.run_waiting_reads()))
+    }
 }
 
 pub struct Checkpoints<'a> {
@@ -27,10 +37,13 @@ impl<'a> Checkpoints<'a> {
     pub fn encode_due_checkpoint(&mut self) -> Option<Vec<u8>> {
         let books = &mut self.office.books;
         let account_count: usize = books.states.iter().map(|state| state.count_accounts() as usize).sum();
-        (count_entries(&books.states) > books.checkpoint_entry_count + account_count as u64).then(|| {
-            books.checkpoint_entry_count = count_entries(&books.states);
-            encode(&(VERSION_4_PREFIX, &books.states, &books.flows.by_charger, &books.loans))
-        })
+        if count_entries(&books.states) <= books.checkpoint_entry_count + account_count as u64 {
+            return None;
+        }
+        books.checkpoint_entry_count = count_entries(&books.states);
+        let (office, books) = (&*self.office, &self.office.books);
+        let (states, flows) = (Steps(books.states.iter(), office), Steps(books.flows.by_charger.iter(), office));
+        Some(encode(&(VERSION_4_PREFIX, states, flows, &books.loans)))
     }
 
     /// Returns the state of each log, or none if `bytes` are malformed or ahead of the data directory.
@@ -43,7 +56,8 @@ impl<'a> Checkpoints<'a> {
             Some(Ok((states, flows, loans))) if states.iter().all(is_held) => {
                 let guests = states.iter().flat_map(|state| state.get_vouchers().list_guests());
                 guests.for_each(|(driver, key)| self.office.registry.add_guest(driver, key));
-                self.office.books.checkpoint_entry_count = count_entries(&states);
+                (self.office.books.checkpoint_entry_count, self.office.books.is_current) =
+                    (count_entries(&states), false);
                 (self.office.books.states, self.office.books.flows, self.office.books.loans) =
                     (states, FlowTable::new(flows), loans);
                 &self.office.books.states

@@ -32,6 +32,7 @@ mod outage_detection;
 mod outages;
 mod outstanding_receipts;
 mod pending;
+mod phones;
 mod planning;
 mod recovery;
 mod registry;
@@ -57,7 +58,7 @@ pub use alarms::{Alarm, AlarmKind, AlarmMonitor, OldestEntry, ValleyFinality};
 pub use allowance::{AllowanceBalance, AllowanceIssuer, Allowances, DEFAULT_DRIVER_LIMIT_WH};
 pub use allowance_budget::{AllowanceBasis, AllowancePlan, AllowancePlanner};
 pub use allowance_sizing::{AllowanceSizer, AssessedPlan, MAX_PLAN_DAY_COUNT, UnreachableShare};
-pub use books::{Balance, Balances, CreditPositions};
+pub use books::{Balance, BalanceCursor, Balances, CreditPositions};
 pub use chargers::{ChargerLifecycle, KeyIssues};
 pub use checkpoint::Checkpoints;
 pub use connector_faults::ConnectorFaults;
@@ -75,6 +76,7 @@ pub use office::{Office, create_genesis};
 pub use outages::{ChargerOutages, OutageAnnouncer};
 pub use outstanding_receipts::{OutstandingReceipts, ReceiptWait};
 pub use pending::{DebtChange, PendingClose, PendingEntries, PendingSales, PendingSession};
+pub use phones::PhoneTerms;
 pub use planning::{
     AbandonmentDraft, AutomaticPlan, BlockCause, BlockedLog, BlockedLogs, ForcedStart, Installation, LogAbandoner,
     LogStarter, PlanReason, PlannerRoster, PlanningTask, Proposal, Roads, ValidatorPlanner,

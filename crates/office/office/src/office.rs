@@ -36,6 +36,7 @@ pub struct Office {
     pub(crate) planning: Planning,
     /// For each log, a length and the key that it had selected by then. A restored ledger may be shorter.
     pub(crate) restored_selections: BTreeMap<ChargerId, (u32, KeyId)>,
+    read_runner: Box<dyn Fn(&Office) + Send>,
 }
 
 /// Founds a cooperative. Returns the genesis file, and the identity for the office's secure directory.
@@ -90,6 +91,7 @@ impl Office {
             last_outage_review_time: None,
             planning: Planning::default(),
             restored_selections: BTreeMap::new(),
+            read_runner: Box::new(|_| {}),
         };
         if !RecordRecovery::new(&mut office).catch_up_registry() {
             // The guard's records replace only those that are known to be lost.
@@ -111,7 +113,18 @@ impl Office {
 
     pub fn get_node_mut(&mut self) -> &mut Node {
         self.account_index.get_mut().invalidate();
+        self.books.is_current = false;
         &mut self.node
+    }
+
+    /// Sets what [`Self::run_waiting_reads`] calls.
+    pub fn set_read_runner(&mut self, run_reads: impl Fn(&Office) + Send + 'static) {
+        self.read_runner = Box::new(run_reads);
+    }
+
+    /// Lets the owner answer wallets. Work that follows the size of the cooperative calls it between its steps.
+    pub fn run_waiting_reads(&self) {
+        (self.read_runner)(self)
     }
 
     /// Fails after a failed write, when the registry may include records that are not durable.

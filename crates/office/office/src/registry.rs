@@ -114,12 +114,24 @@ pub(crate) struct ReadRecord {
     pub reserve_terms: Option<ReserveTerms>,
 }
 
-/// Apart from `public_record_times`, its state does not depend on the order in which records arrive.
+fn find_driver(record: &PrivateRecord) -> Option<DriverId> {
+    use PrivateRecord::{CloseAccount, ConfirmKey, DriverKey};
+    match record {
+        DriverKey { driver, .. } | ConfirmKey { driver, .. } | CloseAccount { driver } => Some(*driver),
+        PrivateRecord::Grant(grant) => Some(grant.driver),
+        PrivateRecord::Recall(recall) => Some(recall.driver),
+        _ => None,
+    }
+}
+
+/// Apart from `public_record_times` and `changed_drivers`, its state does not depend on the order in which records arrive.
 #[derive(Default)]
 pub struct Registry {
     /// The applied and the deferred records.
     pub(crate) received: RecordSet,
     applied: Vec<RecordNumber>,
+    /// The driver of each record that has changed a member, in the order of their arrival. The list only grows.
+    pub(crate) changed_drivers: Vec<DriverId>,
     /// Grants of release 0.1.0 behind a missing record. They state only totals, so their parts are not known yet.
     deferred: BTreeMap<RecordNumber, Grant>,
     grant_owners: HashMap<RecordNumber, DriverId>,
@@ -220,6 +232,7 @@ impl Registry {
         self.received.insert(number..number + 1);
         self.last_record_time = time.or(self.last_record_time);
         self.public_record_times.extend(self.last_record_time.filter(|_| content.is_none()).map(|time| (number, time)));
+        self.changed_drivers.extend(content.as_ref().and_then(find_driver));
         match content {
             Some(PrivateRecord::DriverKey { driver, key }) => {
                 let member = self.members.entry(driver).or_default();
@@ -284,6 +297,7 @@ impl Registry {
             && self.received.get(&0).is_some_and(|run| run.contains(first.key()))
         {
             let (number, grant) = first.remove_entry();
+            self.changed_drivers.push(grant.driver);
             let member = self.members.entry(grant.driver).or_default();
             let compute_part = |&(charger, total_wh): &(ChargerId, u32)| {
                 let later_grants = member.grants.iter().rev().take_while(|later| later.record > number);

@@ -84,12 +84,19 @@ impl<'a> Destinations<'a> {
         directory.find_withdrawn_predecessor(charger).is_some() && !has_signed(&self.office.node, charger)
     }
 
-    /// Returns the chargers in good standing that a wallet should send no credit to.
+    /// Returns the chargers in good standing that a wallet should send no credit to. Every answer to a wallet has
+    /// them, so this does not scan the roster.
     pub fn list_unavailable_chargers(self) -> UnavailableChargers {
-        let chargers = Vec::from_iter(self.office.list_chargers_in_good_standing());
+        let (office, directory) = (self.office, self.office.node.get_replica().get_directory());
+        let is_usable =
+            |&charger: &ChargerId| directory.get_charger(charger).is_some() && office.node.is_in_good_standing(charger);
+        let retiring = office.books.retiring_chargers.iter().chain(&office.registry.stolen_chargers).copied();
+        let unissued = PendingLogs::new(office).list_unissued();
+        let uninstalled =
+            unissued.chain(directory.list_replacement_parties()).filter(|&charger| !self.is_installed(charger));
         UnavailableChargers {
-            retiring: chargers.iter().copied().filter(|&charger| self.is_retiring(charger)).collect(),
-            uninstalled: chargers.into_iter().filter(|&charger| !self.is_installed(charger)).collect(),
+            retiring: retiring.filter(is_usable).collect(),
+            uninstalled: uninstalled.filter(is_usable).collect(),
             revision: self.office.books.retirement_revision,
             revision_time: self.office.books.retirement_revision_time,
         }

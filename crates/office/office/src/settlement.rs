@@ -183,16 +183,19 @@ impl<'a> Settlements<'a> {
         // A driver who owes nothing may still have a pending recall, or have repaid forgiven advances.
         let reserves = Reserves::new(self.office);
         drivers.extend(self.office.registry.members.iter().filter_map(|(&driver, member)| {
+            self.office.run_waiting_reads();
             (!self.list_withdrawable_recalls(driver, time).is_empty()
                 || Debts::new(self.office).has_revoked_loan(driver, member))
             .then_some(driver)
         }));
         let holders = CreditPositions::new(self.office).list_drivers_at(RESERVE).into_iter();
+        let holders = holders.inspect(|_| self.office.run_waiting_reads());
         drivers
             .extend(holders.filter(|&driver| !reserves.is_kept(driver, time) && reserves.get_reserve_wh(driver) > 0));
         drivers.extend(CreditPositions::new(self.office).list_unrecalled_credit().into_iter().map(|credit| credit.0));
         self.office.sign_batch(|office| {
             drivers.into_iter().try_for_each(|driver| {
+                office.run_waiting_reads();
                 Settlements::new(office).forgive_debts(driver, time)?;
                 Settlements::new(office).spend_reserve(driver, time, &mut report)?;
                 Settlements::new(office).withdraw_recalls(driver, time)?;

@@ -156,6 +156,7 @@ impl<'a> ValidatorSets<'a> {
     }
 
     fn describe_validators(self, status: PlanStatus, statuses: &ValidatorStatuses) -> ValleyValidators {
+        self.office.run_waiting_reads();
         let (directory, set) = (self.office.node.get_replica().get_directory(), &status.quorum_set);
         let (usable, stopped): (Vec<_>, Vec<_>) =
             set.collect_nodes().into_iter().partition(|&id| self.office.node.is_charger_in_good_standing(id));

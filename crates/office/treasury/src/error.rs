@@ -16,6 +16,8 @@ pub enum TreasuryError {
     LateSale(#[from] crate::LateSaleError),
     #[error(transparent)]
     Voucher(#[from] crate::VoucherError),
+    #[error(transparent)]
+    Phone(#[from] crate::PhoneError),
     #[error("the treasury database failed")]
     Database(#[from] rusqlite::Error),
     #[error("a row of the treasury database is malformed")]
@@ -99,7 +101,7 @@ pub enum TreasuryError {
     UnknownMember(String),
     #[error("member={0:?} has no phone yet; run `office collect --member` with the phone's request")]
     NoPhone(String),
-    #[error("member={0:?} already has another phone; use `office replace-phone`")]
+    #[error("member={0:?} already has another phone; use `office replace-phone` or `office phones add`")]
     OtherPhone(String),
     #[error("this phone belongs to member={0:?}")]
     OtherMember(String),

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use cowbridge_office::ReserveGrant;
 use cowbridge_office_service::accounts::{Answer, Block, CloseAccount, Collect, EnrollDriver, ReplacePhone, TopUp};
+use cowbridge_office_service::phones::FindSharedAccount;
 use cowbridge_office_service::reports::GetMember;
 use cowbridge_office_service::reserves::GrantReserve;
 use cowbridge_runtime::{FileFormat, RequestFile};
@@ -60,7 +61,7 @@ pub enum Command {
         #[command(flatten)]
         files: PhoneFiles,
     },
-    /// Revoke a member's phone until `replace-phone`
+    /// Revoke one phone, or all of a member's, until `replace-phone`
     Block(MemberArgument),
     /// Close a blocked account for good, and write its credit off
     CloseAccount {
@@ -74,20 +75,20 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct MemberArgument {
-    /// A member_id, or a driver number as '#N'
+    /// A member_id, a driver number as '#N', or one of several phones as 'MEMBER/NAME'
     pub member: String,
 }
 
 #[derive(clap::Args)]
 pub struct PhoneFiles {
     /// The file written by `phone top-up request`
-    request: PathBuf,
+    pub request: PathBuf,
     /// Where to write the answer for `phone top-up apply`
     #[arg(long, value_name = "FILE")]
-    output: PathBuf,
+    pub output: PathBuf,
 }
 
-fn write_answer<T>(answer: Answer<T>, path: &Path) -> anyhow::Result<T> {
+pub fn write_answer<T>(answer: Answer<T>, path: &Path) -> anyhow::Result<T> {
     answer.update.write(path).context("the change is recorded; repeat the command to write the answer")?;
     Ok(answer.summary)
 }
@@ -106,7 +107,7 @@ fn confirm_member(client: &Client, member: &str, expected_name: Option<&str>) ->
     Ok(())
 }
 
-fn describe_exposure(credit_wh: i64) -> String {
+pub fn describe_exposure(credit_wh: i64) -> String {
     format!(
         "The old phone works at a charger until this record arrives there, and can spend at most {} kWh.",
         format_energy(credit_wh)
@@ -161,12 +162,21 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
             Output::new(&change, format!("Wrote {}. The new phone works at once. {exposure}", output.display()))
         }
         Command::Block(MemberArgument { member }) => {
-            let change = client.call(Block { member })?;
-            Output::new(&change, format!("Blocked driver {}. {}", change.driver, describe_exposure(change.credit_wh)))
+            let (change, row) = (client.call(Block { member: member.clone() })?, client.call(GetMember { member })?);
+            let phones = if row.phone_count > 1 { "all phones".into() } else { format!("driver {}", change.driver) };
+            Output::new(&change, format!("Blocked {phones}. {}", describe_exposure(change.credit_wh)))
         }
         Command::CloseAccount { account: MemberArgument { member }, waiting_days } => {
+            let is_shared = client.call(FindSharedAccount { member: member.clone() })?.is_some();
             let closure = client.call(CloseAccount { member, waiting_days })?;
             let text = closure.change.as_ref().map_or("Closed the account, which had no phone".into(), |change| {
+                if is_shared {
+                    return format!(
+                        "Closed it. {} kWh return to the shared balance once the chargers have confirmed that they are \
+                         unspent. `office refund` makes the balance of a closed membership payable.",
+                        format_energy(change.credit_wh)
+                    );
+                }
                 format!(
                     "Closed the account of driver {} and wrote off {} kWh. `office refund` makes it payable; a payment \
                      that becomes final after that is the cooperative's loss, up to that amount.",

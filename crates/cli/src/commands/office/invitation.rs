@@ -5,7 +5,9 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use cowbridge_office_service::invitations::{CreateInvitation, InviteNewMembers, ListInvitations, RevokeInvitation};
+use cowbridge_office_service::invitations::{
+    CreateInvitation, Invitation, InviteNewMembers, ListInvitations, RevokeInvitation,
+};
 use cowbridge_runtime::check_output_path;
 use cowbridge_storage::sync_parent_directory;
 use cowbridge_tables::TableWriter;
@@ -53,13 +55,18 @@ fn invite_all(client: &Client, path: &Path) -> anyhow::Result<usize> {
     Ok(invitations.len())
 }
 
+pub fn describe_invitation(invitation: &Invitation) -> Output {
+    let (name, expiry) = (&invitation.name, format_time(invitation.expiry_time));
+    Output::new(
+        invitation,
+        format!("Code for {name}, valid once until {expiry}: {}\n{}", invitation.code, invitation.url),
+    )
+}
+
 pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
     Ok(match command {
         Command::Invite { account: MemberArgument { member }, replace_phone } => {
-            let invitation = client.call(CreateInvitation { member, replaces_phone: replace_phone })?;
-            let (name, expiry) = (&invitation.name, format_time(invitation.expiry_time));
-            let text = format!("Code for {name}, valid once until {expiry}: {}\n{}", invitation.code, invitation.url);
-            Output::new(&invitation, text)
+            describe_invitation(&client.call(CreateInvitation { member, replaces_phone: replace_phone })?)
         }
         Command::InviteAll { output } => {
             let count = invite_all(client, &output)?;

@@ -19,6 +19,7 @@ mod machine;
 mod money;
 mod outage;
 mod output;
+mod phones;
 mod prices;
 mod recovery;
 mod releases;
@@ -37,7 +38,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::ensure;
-use cowbridge_office_service::{Actor, Call, Execute, OfficeClient, OfficeDirectory, Request};
+use cowbridge_office_service::{Actor, Call, OfficeClient, OfficeDirectory, Request};
+use cowbridge_treasury::Progress;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 #[derive(clap::Args)]
@@ -73,6 +75,9 @@ enum Command {
     Account(account::Command),
     #[command(flatten)]
     Invitation(invitation::Command),
+    /// List, invite, limit or remove the phones of a member who has several
+    #[command(subcommand)]
+    Phones(phones::Command),
     #[command(flatten)]
     Prices(prices::Command),
     #[command(flatten)]
@@ -130,9 +135,11 @@ impl Client {
     }
 
     fn send_request<C: Call>(&self, call: C, is_dry_run: bool) -> anyhow::Result<C::Output> {
-        let _spinner = start_spinner("waiting for the office");
+        let spinner = start_spinner("waiting for the office");
         let request = Request { actor: Actor::Shell, is_dry_run, action: call.into() };
-        Ok(C::extract_output(self.office.execute(request)?))
+        Ok(C::extract_output(
+            self.office.execute_with_progress(request, &|progress| show_progress(&spinner, progress))?,
+        ))
     }
 
     /// For the commands that are no requests, and so have no dry run.
@@ -149,6 +156,14 @@ fn start_spinner(message: &'static str) -> ProgressBar {
         ProgressBar::new_spinner().with_style(style).with_message(message).with_finish(ProgressFinish::AndClear);
     spinner.enable_steady_tick(Duration::from_millis(100));
     spinner
+}
+
+fn show_progress(spinner: &ProgressBar, Progress { label, done_count, total_count }: Progress) {
+    spinner.set_message(match total_count {
+        0 => format!("{label}: {done_count}"),
+        1 => label,
+        _ => format!("{label}: {done_count} of {total_count}"),
+    });
 }
 
 /// The daemon has its own working directory.
@@ -168,6 +183,7 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
         Command::Import(command) => import::run_command(client, command)?,
         Command::Account(command) => account::run_command(client, command)?,
         Command::Invitation(command) => invitation::run_command(client, command)?,
+        Command::Phones(command) => phones::run_command(client, command)?,
         Command::Prices(command) => prices::run_command(client, command)?,
         Command::Money(command) => money::run_command(client, command)?,
         Command::Report(command) => report::run_command(client, command)?,

@@ -4,17 +4,18 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 use cowbridge_console::write_statement_archive;
-use cowbridge_office_service::Actor;
+use cowbridge_office_service::lookup::SearchMembers;
 use cowbridge_office_service::reports::{
     ExportCdrs, ExportJournal, ExportStatements, GetCurrency, GetStatement, GetStatus, ListMakeGoods, ListPayables,
     ListPayouts, ListStrandedCredit, ListUnmatchedGrants, Reconcile,
 };
 use cowbridge_office_service::restore::ListHeldPayments;
+use cowbridge_office_service::{Actor, watch_progress};
 use cowbridge_runtime::write_output_file;
 use cowbridge_tables::TableWriter;
 use cowbridge_treasury::{
-    CdrOperator, Grant, HeldPayment, MakeGoodRow, Payable, PaymentRow, Payout, Reconciliation, SessionRow, Statement,
-    StrandedRow, format_decimal,
+    CdrOperator, Grant, HeldPayment, MakeGoodRow, MemberRow, Payable, PaymentRow, Payout, ProgressTracker,
+    Reconciliation, SessionRow, Statement, StrandedRow, format_decimal,
 };
 use serde_json::json;
 
@@ -26,6 +27,13 @@ use crate::units::format_time;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// List members, 50 at a time, or find them by name, member ID, driver number or payment reference
+    Members {
+        #[arg(default_value = "", hide_default_value = true)]
+        text: String,
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+        page: u32,
+    },
     /// Show a member's balance, payments and final sessions
     Statement {
         #[command(flatten)]
@@ -141,6 +149,7 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
         eprintln!("warning: these figures are not being updated: {problem}");
     }
     let mut output = match command {
+        Command::Members { text, page } => search_members(client, text, page)?,
         Command::Statement { account, period, csv } => {
             describe_statement(&client.call(GetStatement { member: account.member, period })?, &csv)?
         }
@@ -174,6 +183,16 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
     Ok(output)
 }
 
+fn search_members(client: &Client, text: String, page: u32) -> anyhow::Result<Output> {
+    let members = client.call(SearchMembers { text, page_index: page - 1 })?;
+    let describe_member =
+        |row: &MemberRow| vec![row.format_key(), row.name.clone().unwrap_or_default(), row.format_state().into()];
+    let table =
+        Table { columns: &["member_id", "name", "state"], rows: members.rows.iter().map(describe_member).collect() };
+    let hint = if members.has_more { format!("\nThere are more: pass --page={}", page + 1) } else { String::new() };
+    Ok(Output::new(&members, table.format_text() + &hint))
+}
+
 fn describe_statement(statement: &Statement, csv: &CsvOption) -> anyhow::Result<Output> {
     let (member, currency) = (&statement.member, statement.currency.as_ref());
     let format_money = |amount_minor: Option<i64>| {
@@ -203,8 +222,9 @@ fn describe_statement(statement: &Statement, csv: &CsvOption) -> anyhow::Result<
             Some(session.cost_minor - session.billed_minor),
         );
         let cost = format_money(cost_minor.map(|minor| -minor));
+        let kind = statement.find_phone_name(session.driver).map_or(kind.into(), |phone| format!("{kind} ({phone})"));
         let (credit, price) = (format_energy(billed_wh - session.spent_wh), format_money(session.price_minor_per_kwh));
-        (session.start_time, vec![kind.into(), receipt, credit, cost, format_energy(energy_wh), price])
+        (session.start_time, vec![kind, receipt, credit, cost, format_energy(energy_wh), price])
     };
     let payments = statement.payments.iter().map(describe_payment);
     let mut rows = Vec::from_iter(payments.chain(statement.sessions.iter().map(describe_session)));
@@ -240,6 +260,11 @@ fn describe_statement(statement: &Statement, csv: &CsvOption) -> anyhow::Result<
         ];
         let amounts = amounts.into_iter().filter(|&(_, minor)| minor != 0);
         lines.extend(amounts.map(|(label, minor)| format!("{label}: {}", currency.format_amount(minor))));
+        lines.extend(statement.phones.iter().map(|phone| {
+            let [cost, credit] =
+                [phone.cost_minor, phone.closing.credit_minor].map(|minor| currency.format_amount(minor));
+            format!("{}: {} kWh for {cost}, and {credit} of credit left", phone.name, format_energy(phone.energy_wh))
+        }));
         lines.extend(statement.vat_lines.iter().map(|line| {
             let [gross, vat] = [line.gross_minor, line.vat_minor].map(|minor| currency.format_amount(minor));
             format!("Sessions: {gross}, including {vat} of VAT at {}%", format_decimal(line.vat_basis_points.into(), 2))
@@ -381,9 +406,12 @@ fn export_cdrs(client: &Client, arguments: CdrArguments) -> anyhow::Result<Outpu
 }
 
 fn write_printable_statements(client: &Client, period: u32, path: &Path) -> anyhow::Result<usize> {
-    let _spinner = super::start_spinner("writing statements");
-    Ok(write_output_file(path, |file| {
-        write_statement_archive(&client.office, &Actor::Shell, period, file, &Default::default())
-            .map_err(std::io::Error::other)
-    })?)
+    let (spinner, tracker) = (super::start_spinner("writing statements"), ProgressTracker::default());
+    let write_archive = || {
+        write_output_file(path, |file| {
+            write_statement_archive(&client.office, &Actor::Shell, period, file, &tracker)
+                .map_err(std::io::Error::other)
+        })
+    };
+    Ok(watch_progress(|| tracker.get_progress(), |progress| super::show_progress(&spinner, progress), write_archive)?)
 }

@@ -3,8 +3,9 @@
 use anyhow::Context;
 use cowbridge_office_service::AccountChange;
 use cowbridge_office_service::accounts::{Block, CloseAccount, Closure, Collect, ReplacePhone};
-use cowbridge_office_service::inspection::InspectDriver;
+use cowbridge_office_service::inspection::InspectMember;
 use cowbridge_office_service::money::RefundAccount;
+use cowbridge_office_service::phones::FindSharedAccount;
 use cowbridge_office_service::reports::{GetMember, GetStatement};
 use cowbridge_phone::PortableFile;
 use cowbridge_runtime::RequestFile;
@@ -39,7 +40,7 @@ pub(super) fn render_largest_loss(view: &View, change: &AccountChange) -> Markup
     render_facts! { "Largest possible loss" => credit }
 }
 
-fn render_revocation(view: &View, change: &AccountChange) -> Markup {
+pub(super) fn render_revocation(view: &View, change: &AccountChange) -> Markup {
     html! {
         (render_largest_loss(view, change))
         p {
@@ -128,10 +129,9 @@ pub const CLOSE_ACCOUNT: Operation = Operation {
 
 fn close_account(view: &View) -> anyhow::Result<Outcome> {
     let (member, waiting_days) = (view.fields.require_text("member")?, view.fields.parse_value("waiting_days")?);
-    let driver = view.query(GetMember { member: member.clone() })?.driver;
-    let activity = driver.map(|driver| view.query(InspectDriver { driver })).transpose()?;
+    let activity = view.query(InspectMember { member: member.clone() })?;
     let final_wh = view.query(GetStatement { member: member.clone(), period: None })?.closing.credit_wh;
-    let pending_wh = activity.map_or(0, |activity| final_wh - activity.statement.closing.credit_wh);
+    let pending_wh = final_wh - activity.statement.closing.credit_wh;
     let Closure { change, refund_minor } = view.submit(CloseAccount { member, waiting_days })?;
     let body = html! {
         @if let Some(change) = change {
@@ -163,8 +163,14 @@ pub const REFUND_ACCOUNT: Operation = Operation {
     },
     run: |view| {
         let (member, is_forfeited) = (view.fields.require_text("member")?, view.fields.is_checked("is_forfeited"));
+        let is_phone = view.query(GetMember { member: member.clone() })?.phone_count == 0
+            && view.query(FindSharedAccount { member: member.clone() })?.is_some();
         let refund = view.submit(RefundAccount { member, is_forfeited })?;
-        let label = if is_forfeited { "Kept by the cooperative" } else { "Paid with the next payment file" };
+        let label = match is_forfeited {
+            true => "Kept by the cooperative",
+            false if is_phone => "Returned to the shared balance",
+            false => "Paid with the next payment file",
+        };
         create_member_outcome(
             view,
             render_facts! {

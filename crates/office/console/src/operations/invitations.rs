@@ -15,9 +15,9 @@ use crate::format::format_date;
 use crate::view::View;
 use crate::widgets::render_facts;
 
-fn create_invitation(view: &View, replaces_phone: bool) -> anyhow::Result<Outcome> {
-    let invitation = view.submit(CreateInvitation { member: view.fields.require_text("member")?, replaces_phone })?;
-    let body = html! {
+/// `access` is what the holder of the code gets.
+pub(super) fn render_invitation(invitation: &Invitation, access: &str) -> anyhow::Result<Markup> {
+    Ok(html! {
         .qr-code role="img" aria-label="QR code of the link" {
             (PreEscaped(QrCode::new(&invitation.url)?.render::<svg::Color>().build()))
         }
@@ -27,11 +27,15 @@ fn create_invitation(view: &View, replaces_phone: bool) -> anyhow::Result<Outcom
             "Valid until" => format_date(invitation.expiry_time),
         })
         p {
-            "Let the member scan it, or print this page. Whoever has the code gets the account. It works once, and \
+            "Let the member scan it, or print this page. Whoever has the code gets " (access) ". It works once, and \
              is not stored."
         }
-    };
-    create_member_outcome(view, body)
+    })
+}
+
+fn create_invitation(view: &View, replaces_phone: bool) -> anyhow::Result<Outcome> {
+    let invitation = view.submit(CreateInvitation { member: view.fields.require_text("member")?, replaces_phone })?;
+    create_member_outcome(view, render_invitation(&invitation, "the account")?)
 }
 
 pub const INVITE: Operation = Operation {

@@ -12,6 +12,7 @@ pub mod invitations;
 pub mod members;
 pub mod outages;
 pub mod payments;
+pub mod phones;
 pub mod policies;
 pub mod prices;
 pub mod recovery;
@@ -78,6 +79,10 @@ pub const OPERATIONS: &[&Operation] = &[
     &payments::RETURN_TRANSACTION,
     &payments::REVERSE_PAYMENT,
     &payments::UNDO_DECISION,
+    &phones::CHANGE_PHONE,
+    &phones::INVITE_PHONE,
+    &phones::REMOVE_PHONE,
+    &phones::REVOKE_PHONE_INVITATION,
     &policies::CLOSE_PLANS,
     &policies::DISABLE_AUTOMATIC_PLANS,
     &policies::ENABLE_AUTOMATIC_PLANS,

@@ -2,7 +2,7 @@
 
 use axum::response::{IntoResponse, Response};
 use cowbridge_office_service::ErrorKind;
-use cowbridge_office_service::lookup::{BuildStatements, GetBacklog, GetJournal, ListStatements, ListTariffs};
+use cowbridge_office_service::lookup::{BuildStatements, GetBacklog, GetJournal, ListTariffs, SearchStatements};
 use cowbridge_office_service::reports::SummarizeBooks;
 use cowbridge_office_service::restore::GetPayoutHold;
 use cowbridge_treasury::{Account, AccountBalance, Paged, Reconciliation, StatementSummary, TariffRow, TariffState};
@@ -101,8 +101,14 @@ pub fn download_journal(view: &View) -> anyhow::Result<Response> {
         .into_response())
 }
 
-fn list_statements(view: &View, period: u32) -> anyhow::Result<Vec<StatementSummary>> {
-    view.query(ListStatements { period, text: view.fields.find_text("filter").unwrap_or_default() })
+fn search_statements(view: &View, period: u32) -> anyhow::Result<Paged<StatementSummary>> {
+    view.query(SearchStatements {
+        period,
+        text: view.fields.find_text("filter").unwrap_or_default(),
+        number: view.fields.parse_optional("number")?,
+        member: view.fields.find_text("member"),
+        page_index: view.fields.get_page_index()?,
+    })
 }
 
 pub fn render_statement_list(view: &View) -> anyhow::Result<Page> {
@@ -113,8 +119,7 @@ pub fn render_statement_list(view: &View) -> anyhow::Result<Page> {
             html! { section { p { "Statements are issued when " a href="/books" { "a period" } " is closed." } } },
         ));
     };
-    let summaries = list_statements(view, period)?;
-    let page = Paged::select(&summaries, view.fields.get_page_index()?);
+    let page = search_statements(view, period)?;
     let describe_statement = |summary: &StatementSummary| {
         let link = html! {
             a href={ "/statements/print?period=" (period) "&number=" (summary.number) } {
@@ -130,10 +135,10 @@ pub fn render_statement_list(view: &View) -> anyhow::Result<Page> {
     let body = html! {
         section {
             (render_filter(view, "Name, member ID or number", render_period_select(view, false)))
-            p.note { (format_count(summaries.len(), "statement")) }
+            @if !page.has_more && view.fields.get_page_index()? == 0 { p.note { (format_count(page.rows.len(), "statement")) } }
             (render_table(
                 ["Number", "For", ">Total", ">VAT included"],
-                page.rows.into_iter().map(describe_statement),
+                page.rows.iter().map(describe_statement),
                 "No statement matches.",
             ))
             (render_pager(view, page.has_more)?)
@@ -150,20 +155,12 @@ pub fn render_statement_list(view: &View) -> anyhow::Result<Page> {
 
 /// Shows the statement with the parameter `number` or `member`, or else those of one page of the list.
 pub fn print_statements(view: &View) -> anyhow::Result<Response> {
-    let (period, number, member) = (
-        view.fields.parse_value("period")?,
-        view.fields.parse_optional::<u64>("number")?,
-        view.fields.find_text("member"),
-    );
-    let mut summaries = list_statements(view, period)?;
-    summaries.retain(|summary| {
-        number.is_none_or(|number| number == summary.number) && (member.is_none() || member == summary.member)
-    });
+    let period = view.fields.parse_value("period")?;
+    let summaries = search_statements(view, period)?.rows;
     if summaries.is_empty() {
         return Err(create_error(ErrorKind::NotFound, format!("period {period} has no such statement")));
     }
-    let statements = view
-        .query(BuildStatements { period, summaries: Paged::select(summaries, view.fields.get_page_index()?).rows })?;
+    let statements = view.query(BuildStatements { period, summaries })?;
     Ok(render_statements(render_head(&format!("Statements of period {period}"), "/statement.css"), &statements)
         .into_response())
 }

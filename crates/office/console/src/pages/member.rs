@@ -5,11 +5,14 @@ use std::collections::BTreeMap;
 use cowbridge_office_service::bank::FindBankAccount;
 use cowbridge_office_service::invitations::ListInvitations;
 use cowbridge_office_service::lookup::{GetPaymentInstructions, ListOpenItems};
+use cowbridge_office_service::phones::FindSharedAccount;
+use cowbridge_office_service::reports::GetPayer;
 use cowbridge_treasury::banking::AccountHolder;
 use cowbridge_treasury::{MemberRow, Paged, PaymentRow, RefundRow, SessionRow, Statement};
 use maud::{Markup, html};
 
 use super::bank::render_transactions;
+use super::phones::render_phones;
 use super::receipt::render_dispute_table;
 use crate::format::{format_code, format_count, format_date, format_kwh, format_time};
 use crate::layout::Page;
@@ -18,6 +21,7 @@ use crate::operations::bank_files::render_account_button;
 use crate::operations::invitations::{INVITE, REPLACE_LOST_PHONE};
 use crate::operations::members::{MAKE_GOOD, RENAME_MEMBER};
 use crate::operations::payments::REVERSE_PAYMENT;
+use crate::operations::phones::{CHANGE_PHONE, INVITE_PHONE};
 use crate::sessions::MemberHistory;
 use crate::statements::format_payment_state;
 use crate::view::View;
@@ -31,7 +35,7 @@ const MAX_LISTED_HOLDINGS: usize = 6;
 
 pub fn render_account_state(member: &MemberRow) -> Markup {
     let severity = match member {
-        MemberRow { is_closed: true, .. } | MemberRow { driver: None, .. } => Severity::Neutral,
+        MemberRow { is_closed: true, .. } | MemberRow { driver: None, phone_count: 0, .. } => Severity::Neutral,
         MemberRow { block_time: Some(_), .. } => Severity::Error,
         _ => Severity::Success,
     };
@@ -39,7 +43,9 @@ pub fn render_account_state(member: &MemberRow) -> Markup {
 }
 
 pub fn render_member(view: &View) -> anyhow::Result<Page> {
-    let history = MemberHistory::load(view, view.fields.require_text("q")?)?;
+    let key = view.query(GetPayer { member: view.fields.require_text("q")? })?.format_key();
+    let (shared_account, history) =
+        (view.query(FindSharedAccount { member: key.clone() })?, MemberHistory::load(view, key)?);
     let (statement, member) = (history.get_statement(), &history.final_statement.member);
     let items = view.query(ListOpenItems { member: member.format_key() })?;
     let sessions = Paged::select(statement.sessions.iter().rev(), view.fields.get_page_index()?);
@@ -51,6 +57,7 @@ pub fn render_member(view: &View) -> anyhow::Result<Page> {
             }
         }
         (render_credit(view, &history))
+        @if let Some(account) = &shared_account { section #phones { h2 { "Phones" } (render_phones(view, account)) } }
         .columns {
             section #account { h2 { "Account" } (render_account(view, member)?) }
             @if !history.lacks_pending_sessions() && !member.is_closed {
@@ -78,14 +85,16 @@ pub fn render_member(view: &View) -> anyhow::Result<Page> {
 }
 
 fn render_actions(view: &View, Statement { member, closing, .. }: &Statement) -> Markup {
-    let (has_phone, is_blocked, is_open) = (member.driver.is_some(), member.block_time.is_some(), !member.is_closed);
+    let (has_phone, is_blocked, is_open) = (member.has_phone(), member.block_time.is_some(), !member.is_closed);
+    // Each of several phones has its own buttons.
+    let is_shared = member.phone_count > 0;
     let operations = [
         (INVITE, !has_phone && is_open),
-        (REPLACE_LOST_PHONE, has_phone && is_open && member.member_id.is_some()),
+        (REPLACE_LOST_PHONE, has_phone && is_open && member.member_id.is_some() && !is_shared),
         (BLOCK, has_phone && !is_blocked && is_open),
         (CLOSE_ACCOUNT, (is_blocked || !has_phone) && is_open),
-        (REFUND_ACCOUNT, !is_open && closing.written_off_minor > 0),
-        (MAKE_GOOD, is_open),
+        (REFUND_ACCOUNT, !is_open && (closing.written_off_minor > 0 || is_shared && closing.uncollected_minor > 0)),
+        (MAKE_GOOD, is_open && !is_shared),
     ];
     html! {
         @for (operation, applies) in operations {
@@ -133,7 +142,10 @@ fn render_credit(view: &View, history: &MemberHistory) -> Markup {
             (render_tile(
                 "Paid, credit not issued yet",
                 &view.format_money(closing.uncollected_minor),
-                &format!("buys {}", format_kwh(uncollected_wh)),
+                &match statement.phones.len() {
+                    0 => format!("buys {}", format_kwh(uncollected_wh)),
+                    phone_count => format!("shared by {}", format_count(phone_count, "phone")),
+                },
             ))
             @if let Some(refund_minor) = history.activity.as_ref().and_then(|activity| activity.refund_minor) {
                 (render_tile("To be refunded", &view.format_money(refund_minor), ""))
@@ -167,7 +179,7 @@ fn render_account(view: &View, member: &MemberRow) -> anyhow::Result<Markup> {
                 }
             },
             "Member ID" => member.member_id.as_deref().unwrap_or_default(),
-            "Driver number" => member.driver.map(|driver| format!("#{driver}")).unwrap_or_default(),
+            "Driver number" => member.driver.filter(|_| member.phone_count == 0).map(|driver| format!("#{driver}")).unwrap_or_default(),
             "Statements" => statement_links,
         })
         @if member.member_id.is_some() {
@@ -187,7 +199,12 @@ fn render_account(view: &View, member: &MemberRow) -> anyhow::Result<Markup> {
         .actions {
             @if member.member_id.is_some() { (RENAME_MEMBER.render_button(view, &parameters)) }
             @if member.block_time.is_none() && !member.is_closed { (COLLECT.render_button(view, &parameters)) }
-            @if member.driver.is_some() && !member.is_closed { (REPLACE_PHONE.render_button(view, &parameters)) }
+            @let has_one_phone = member.driver.is_some() && member.phone_count == 0 && !member.is_closed;
+            @if has_one_phone { (REPLACE_PHONE.render_button(view, &parameters)) }
+            @if member.member_id.is_some() && !member.is_closed {
+                (INVITE_PHONE.render_button(view, &parameters))
+                @if has_one_phone { (CHANGE_PHONE.render_labelled_button(view, "Set a monthly limit", &parameters)) }
+            }
         }
     })
 }
@@ -228,7 +245,10 @@ fn render_holdings(history: &MemberHistory) -> Markup {
 
 fn describe_next_step(member: &MemberRow) -> &'static str {
     match member {
-        MemberRow { driver: None, .. } => "It becomes credit when the member joins with a phone.",
+        MemberRow { phone_count: 1.., block_time: None, .. } => {
+            "The phones get their shares of it, within their limits."
+        }
+        MemberRow { driver: None, phone_count: 0, .. } => "It becomes credit when the member joins with a phone.",
         MemberRow { block_time: Some(_), .. } => "It waits until the member has a new phone, or it is refunded.",
         _ => "The app collects it when it is online. After a day, the office sends it to the member's chargers.",
     }
@@ -277,10 +297,11 @@ fn render_payments(view: &View, statement: &Statement, held_references: &[String
 
 fn render_sessions(view: &View, history: &MemberHistory, sessions: &[&SessionRow]) -> Markup {
     let rows = sessions.iter().map(|session| {
-        let state = history.get_state(session);
+        let (state, phone) = (history.get_state(session), history.final_statement.find_phone_name(session.driver));
+        let key = phone.map_or_else(|| history.final_statement.member.format_key(), |_| format!("#{}", session.driver));
         render_cells![
             format_time(session.start_time),
-            render_receipt_link(&session.charger, session.sequence, &history.final_statement.member.format_key()),
+            html! { (render_receipt_link(&session.charger, session.sequence, &key)) @if let Some(name) = phone { small { (name) } } },
             state.render_badge(),
             state.qualify_amount(format_kwh(session.compute_energy_wh(session.spent_wh))),
             state.qualify_amount(view.format_money(session.cost_minor))

@@ -8,6 +8,7 @@ mod invitations;
 mod member;
 mod network;
 mod office;
+mod phones;
 mod plots;
 mod policies;
 pub mod receipt;

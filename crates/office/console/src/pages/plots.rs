@@ -12,6 +12,9 @@ use crate::widgets::format_charger_url;
 const MAP_SIZE: (f64, f64) = (640.0, 480.0);
 const CHART_SIZE: (f64, f64) = (560.0, 190.0);
 const MARGIN: f64 = 36.0;
+/// A larger map has one point for each cell.
+const MAX_POINT_COUNT: usize = 2_000;
+const CELL_SIZE: f64 = 10.0;
 
 /// CSS class and legend.
 const UPDATE_AGE_CLASSES: [(&str, &str); 6] = [
@@ -70,6 +73,13 @@ pub fn render_map(chargers: &[ChargerRow], now: i64) -> Markup {
     });
     // Chargers that need attention are drawn last.
     points.sort_by_key(|point| classify_update_age(point.0, now));
+    let (unlocated_count, is_thinned) = (chargers.len() - points.len(), points.len() > MAX_POINT_COUNT);
+    if is_thinned {
+        let find_cell = |x: f64, y: f64| [x, y].map(|value| (value / CELL_SIZE) as u32);
+        points = BTreeMap::from_iter(points.into_iter().map(|point| (find_cell(point.1, point.2), point)))
+            .into_values()
+            .collect();
+    }
     let radius = if points.len() > 500 { 3 } else { 5 };
     html! {
         svg #map viewBox={ "0 0 " (MAP_SIZE.0) " " (MAP_SIZE.1) } role="img" aria-label="Map of the chargers" {
@@ -88,8 +98,9 @@ pub fn render_map(chargers: &[ChargerRow], now: i64) -> Markup {
                 span { i class=(class) {} (name) " (" (count) ")" }
             }
         }
-        @if points.len() < chargers.len() {
-            p.note { (chargers.len() - points.len()) " chargers have no position and are not on the map." }
+        @if is_thinned { p.note { "Of chargers that are close together, the map shows the one that most needs attention." } }
+        @if unlocated_count > 0 {
+            p.note { (unlocated_count) " chargers have no position and are not on the map." }
         }
     }
 }

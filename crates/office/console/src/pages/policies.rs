@@ -4,7 +4,7 @@ use cowbridge_office::AlarmKind;
 use cowbridge_office_service::allowance::ListAllowances;
 use cowbridge_office_service::roads::ListRoads;
 use cowbridge_office_service::validators::{GetValidatorPolicy, ListValidators, ValleyValidators};
-use cowbridge_treasury::Paged;
+use cowbridge_treasury::{PAGE_SIZE, Paged, SearchPattern};
 use maud::html;
 
 use crate::format::{format_count, format_kwh};
@@ -17,11 +17,14 @@ use crate::operations::policies::{
 use crate::operations::roads::{DECLARE_ROAD, IMPORT_ROADS, REMOVE_ROAD, render_roads};
 use crate::view::View;
 use crate::widgets::{
-    Severity, render_badge, render_cells, render_charger_link, render_pager, render_table, render_tile,
+    Severity, render_badge, render_cells, render_charger_link, render_filter, render_pager, render_table, render_tile,
 };
 
 pub fn render_allowances(view: &View) -> anyhow::Result<Page> {
     let mut report = view.query(ListAllowances)?;
+    let pattern = SearchPattern::new(&view.fields.find_text("filter").unwrap_or_default());
+    let has_filter = report.chargers.len() > PAGE_SIZE as usize;
+    report.chargers.retain(|(name, _)| pattern.matches(name));
     report.chargers.sort_by_key(|(_, balance)| std::cmp::Reverse((balance.lost_wh, balance.outstanding_wh)));
     let page = Paged::select(&report.chargers, view.fields.get_page_index()?);
     let rows = page.rows.iter().map(|(name, balance)| {
@@ -40,6 +43,7 @@ pub fn render_allowances(view: &View) -> anyhow::Result<Page> {
             (render_tile("Lost", &format_kwh(report.lost_wh as i64), "not expected to be repaid"))
         }
         section {
+            @if has_filter { (render_filter(view, "Charger", html! {})) }
             (render_table(["Charger", ">Cap", ">Per member", ">Advanced", ">Lost"], rows, "No charger has one."))
             (render_pager(view, page.has_more)?)
         }
@@ -79,11 +83,19 @@ pub fn render_validators(view: &View) -> anyhow::Result<Page> {
         let slack = format!("{} of {}", valley.remaining_slack.unwrap_or(0), valley.planned_slack);
         render_cells![valley.valley, state, valley.validator_count, slack, failed]
     };
+    let pattern = SearchPattern::new(&view.fields.find_text("filter").unwrap_or_default());
+    let mut matches = Vec::from_iter(valleys.iter().filter(|valley| pattern.matches(&valley.valley)));
+    matches.sort_by_key(|it| (it.remaining_slack.is_some() && !is_stalled(&it.valley), !it.needs_new_plan));
+    let page = Paged::select(matches, view.fields.get_page_index()?);
     let columns = ["Valley", "State", ">Validators", ">Further failures tolerated", "Failed validators"];
     let body = html! {
         p { "Validators are the chargers whose votes make a valley's sales final." }
-        section { (render_table(columns, valleys.iter().map(describe_valley), "There is no valley.")) }
-        @for alarm in health.alarms.iter().filter(|alarm| alarm.kind == AlarmKind::LogBlocked) { p.alert { (alarm.message) } }
+        section {
+            @if valleys.len() > PAGE_SIZE as usize { (render_filter(view, "Valley", html! {})) }
+            (render_table(columns, page.rows.into_iter().map(describe_valley), "There is no such valley."))
+            (render_pager(view, page.has_more)?)
+        }
+        @for alarm in health.alarms.iter().filter(|alarm| alarm.kind == AlarmKind::LogBlocked).take(PAGE_SIZE as usize) { p.alert { (alarm.message) } }
         section {
             h2 { "Roads that may close" }
             (render_roads(&view.query(ListRoads)?, |road| REMOVE_ROAD.render_labelled_button(view, "Remove", &[("road", road)])))

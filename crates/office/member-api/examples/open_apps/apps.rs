@@ -4,13 +4,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cowbridge_phone::{MemberRequest, PortableFile};
-use cowbridge_protocol::{ChargerId, DriverId, Hash, SecretKey, TopUpRequest, WalletUpdate};
+use cowbridge_protocol::{DriverId, Hash, SecretKey, TopUpRequest, WalletUpdate};
 use serde::Deserialize;
 use tokio::time::{sleep_until, timeout};
 
+use crate::chargers::Chargers;
 use crate::link::{Connector, REQUEST_TIMEOUT};
 use crate::measurements::Measurements;
-use crate::parties::{CHARGER_COUNT, derive_key};
+use crate::parties::{derive_key, get_charger_id};
 
 pub const POLL_INTERVAL: Duration = Duration::from_secs(60);
 /// A wallet sends its key record and its latest grant for each charger.
@@ -33,6 +34,7 @@ struct Account {
 pub struct App {
     driver: DriverId,
     network: Hash,
+    charger_count: u32,
     key: SecretKey,
     top_up: TopUpRequest,
     uses_revisions: bool,
@@ -41,19 +43,20 @@ pub struct App {
 }
 
 impl App {
-    pub fn new(driver: DriverId, network: Hash, uses_revisions: bool) -> Self {
+    pub fn new(driver: DriverId, chargers: &Chargers, uses_revisions: bool) -> Self {
+        let &Chargers { network, charger_count, .. } = chargers;
         let key = derive_key("driver", driver.0);
         let top_up =
             TopUpRequest { key: key.get_public_key(), parts_wh: Vec::new(), last_record: None, records: Vec::new() };
-        Self { driver, network, key, top_up, uses_revisions, revision: None, uncollected_wh: 0 }
+        Self { driver, network, charger_count, key, top_up, uses_revisions, revision: None, uncollected_wh: 0 }
     }
 
     pub fn sign_request(&self, challenge: Vec<u8>, collected_wh: u32) -> Vec<u8> {
-        let parts_wh = (0..8).map(|index| ((self.driver.0 + index) % CHARGER_COUNT, collected_wh / 8));
+        let parts_wh = (0..8).map(|index| ((self.driver.0 + index) % self.charger_count, collected_wh / 8));
         let top_up = TopUpRequest {
             parts_wh: parts_wh
                 .filter(|part| part.1 > 0)
-                .map(|(charger, part_wh)| (ChargerId(charger), part_wh))
+                .map(|(charger, part_wh)| (get_charger_id(charger), part_wh))
                 .collect(),
             ..self.top_up.clone()
         };

@@ -17,7 +17,6 @@ use crate::apps::App;
 use crate::chargers::Chargers;
 use crate::link::{Connector, HOST, REQUEST_TIMEOUT, wait_for_transfer};
 use crate::measurements::Measurements;
-use crate::parties::DRIVER_COUNT;
 
 /// As in the app.
 const MAX_MESSAGE_BYTES: usize = 8_192;
@@ -54,9 +53,9 @@ async fn run_contact(phone: &mut Phone, app: App, driver: DriverId, connector: &
 pub async fn repeat_contacts(delay: Duration, chargers: &Chargers, connector: &Connector, measurements: &Measurements) {
     sleep(delay).await;
     loop {
-        let driver = DriverId(rand::random_range(0..DRIVER_COUNT));
+        let driver = DriverId(rand::random_range(0..chargers.member_count));
         let phone = block_in_place(|| chargers.create_phone(driver, driver.0.is_multiple_of(8)));
-        let app = App::new(driver, chargers.get_network(), false);
+        let app = App::new(driver, chargers, false);
         let contact = async { run_contact(&mut phone?, app, driver, connector).await };
         measurements.measure("contact", Instant::now(), contact).await;
     }

@@ -1,5 +1,5 @@
-//! Measures `office serve` with 40,000 open apps and 200 contacts at once, also while a payment of every member is
-//! imported and delivered. It runs on a copy of an office that the office service's example `full_year` has generated.
+//! Measures `office serve` with open apps and contacts, also while it books a day's sessions, and while a payment for
+//! every open app is imported and delivered. It runs on a copy of an office that the office service's example `full_year` has generated.
 
 mod apps;
 mod chargers;
@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use cowbridge_office_service::delivery::DeliverPayments;
+use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::imports::{ImportPayments, InputFile};
 use cowbridge_office_service::reports::Reconcile;
 use cowbridge_office_service::{Actor, Execute, OfficeClient};
@@ -38,12 +39,12 @@ struct Arguments {
     directory: PathBuf,
     #[arg(long, default_value = "target/release/cowbridge")]
     executable: PathBuf,
-    #[arg(long, default_value_t = parties::DRIVER_COUNT)]
+    #[arg(long, default_value_t = 40_000)]
     app_count: u32,
     #[arg(long, default_value_t = 200)]
     contact_count: u32,
     /// The payments in each imported file. Contacts wait for the import of a file
-    #[arg(long, default_value_t = parties::DRIVER_COUNT as usize)]
+    #[arg(long, default_value_t = 40_000)]
     file_row_count: usize,
     /// Fetch the whole account in every poll, as the app of release 0.2.0 does
     #[arg(long)]
@@ -69,11 +70,16 @@ fn main() -> Result<()> {
     };
     let sleep_until = |end: Instant| std::thread::sleep(end.saturating_duration_since(Instant::now()));
 
-    let end = begin_phase("opening");
-    for driver in DriverId::range(0..app_count) {
-        let start = Instant::now() + POLL_INTERVAL * driver.0 / app_count;
-        runtime.spawn(App::new(driver, chargers.get_network(), !no_revisions).run(start, connector, measurements));
+    ensure!(app_count <= chargers.member_count, "app_count={app_count} exceeds member_count={}", chargers.member_count);
+    let (start, end) = (Instant::now(), begin_phase("booking"));
+    let drivers = Vec::from_iter((0..app_count).map(|index| DriverId(index * (chargers.member_count / app_count))));
+    for (index, &driver) in (0..).zip(&drivers) {
+        let start = Instant::now() + POLL_INTERVAL * index / app_count;
+        runtime.spawn(App::new(driver, chargers, !no_revisions).run(start, connector, measurements));
     }
+    server.client.call(Actor::Shell, RunDuties)?;
+    let booking_duration = start.elapsed();
+    // Contacts would only wait for the booking.
     for index in 0..contact_count {
         let delay = Duration::from_secs(10) * index / contact_count;
         runtime.spawn(contacts::repeat_contacts(delay, chargers, connector, measurements));
@@ -82,7 +88,7 @@ fn main() -> Result<()> {
     sleep_until(begin_phase("steady") - POLL_INTERVAL / 2);
 
     begin_phase("import");
-    let rows = Vec::from_iter((0..app_count).map(|driver| format!("LOAD-{driver},M{driver},50.00\n")));
+    let rows = Vec::from_iter(drivers.iter().map(|driver| format!("LOAD-{driver},M{driver},50.00\n")));
     let start = Instant::now();
     for rows in rows.chunks(file_row_count) {
         let bytes = format!("reference,member_id,amount\n{}", rows.concat()).into();
@@ -95,11 +101,13 @@ fn main() -> Result<()> {
     let (client, (sender, delivery)) = (OfficeClient { directory: server.client.directory.clone() }, channel());
     std::thread::spawn(move || sender.send(client.call(Actor::Shell, DeliverPayments)));
     let delivery = delivery.recv_timeout(DELIVERY_TIMEOUT);
-    println!("import: {import_duration:.1?}; delivery: {:.1?}", start.elapsed() - import_duration);
+    let delivery_duration = start.elapsed() - import_duration;
     sleep_until(end);
 
     let failure_count = measurements.print_results();
     runtime.shutdown_background();
+    println!("booking: {booking_duration:.1?}; import: {import_duration:.1?}; delivery: {delivery_duration:.1?}");
+    println!("peak memory of the office: {}", server.read_peak_memory()?);
     println!("delivered {} payments that no app had collected", delivery.context("no end of delivery")??.payment_count);
     let discrepancies = server.client.call(Actor::Shell, Reconcile { period: None })?.discrepancies;
     ensure!(failure_count == 0 && discrepancies.is_empty(), "failure_count={failure_count}, {discrepancies:?}");

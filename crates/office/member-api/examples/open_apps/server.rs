@@ -6,8 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cowbridge_office_service::duties::RunDuties;
-use cowbridge_office_service::{Actor, Execute, OfficeClient, OfficeDirectory};
+use cowbridge_office_service::{OfficeClient, OfficeDirectory};
 use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -33,7 +32,7 @@ pub fn copy_office(source: &Path, entries: &[&str]) -> Result<TempDir> {
 }
 
 impl Server {
-    /// Returns after the first round of duties.
+    /// Returns when the server accepts apps, which is also when its first round of duties begins.
     pub fn start(executable: &Path, source: &Path) -> Result<(Self, Connector)> {
         let (directory, key) = (copy_office(source, &["."])?, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?);
         let certificate = CertificateParams::new([HOST.into()])?.self_signed(&key)?;
@@ -65,8 +64,13 @@ impl Server {
                 break serde_json::from_value(event["address"].take())?;
             }
         };
-        server.client.call(Actor::Shell, RunDuties)?;
         Ok((server, Connector::new(address, certificate.der().clone())?))
+    }
+
+    /// Returns the process's peak of resident memory, as the kernel formats it.
+    pub fn read_peak_memory(&self) -> Result<String> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id()))?;
+        Ok(status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("the status lacks VmHWM")?.trim().into())
     }
 }
 

@@ -1,14 +1,16 @@
-//! Times the office on the ledger of a full-size cooperative: `full_year DIRECTORY [MONTH_COUNT]`.
+//! Times the office on the ledger of a generated cooperative.
 //!
-//! If `DIRECTORY` does not exist, it is generated first. The timed import and close are rolled back unless the
-//! environment variable `COMMIT` is set, so that a run can be repeated.
+//! The timed import and close are rolled back unless the environment variable `COMMIT` is set, so that a run can be
+//! repeated.
 
 mod generator;
 mod parties;
 
+use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
+use clap::Parser;
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::imports::{ImportPayments, InputFile};
@@ -16,7 +18,23 @@ use cowbridge_office_service::money::ClosePeriod;
 use cowbridge_office_service::reports::{ExportStatements, GetStatement, Reconcile};
 use cowbridge_office_service::{Action, Actor, Execute, OfficeDirectory, OfficeService, Request};
 
-const DAILY_PAYMENT_COUNT: u32 = 4_000;
+/// One member in this many pays on a day.
+const PAYMENT_STRIDE: usize = 10;
+
+#[derive(Parser)]
+struct Arguments {
+    /// If it does not exist, it is generated first
+    directory: PathBuf,
+    #[arg(long, default_value_t = 1_800)]
+    charger_count: u32,
+    #[arg(long, default_value_t = 40_000)]
+    member_count: u32,
+    #[arg(long, default_value_t = 360)]
+    day_count: u32,
+    /// Only generate the office, and leave its last day final but not booked, for the example `open_apps`
+    #[arg(long)]
+    generate_only: bool,
+}
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -28,10 +46,13 @@ fn measure_step<T>(name: &str, run: impl FnOnce() -> T) -> T {
 }
 
 fn main() -> Result<()> {
-    let directory =
-        OfficeDirectory { path: std::env::args().nth(1).context("usage: full_year DIRECTORY [MONTH_COUNT]")?.into() };
+    let arguments = Arguments::parse();
+    let directory = OfficeDirectory { path: arguments.directory.clone() };
     if !directory.path.exists() {
-        generator::generate_office(&directory, std::env::args().nth(2).map_or(Ok(12), |text| text.parse())?)?;
+        generator::generate_office(&directory, &arguments)?;
+    }
+    if arguments.generate_only {
+        return Ok(());
     }
     let service = measure_step("start", || OfficeService::open(directory.clone()))?;
     let failures = measure_step("first round of duties", || service.call(Actor::Shell, RunDuties))?.failures;
@@ -43,9 +64,8 @@ fn main() -> Result<()> {
         measure_step(name, || service.execute(Request { actor: Actor::Shell, is_dry_run, action }))
     };
     measure_action("one statement of all periods", GetStatement { member: "M7".into(), period: None }.into())?;
-    let rows = String::from_iter(
-        (0..DAILY_PAYMENT_COUNT).map(|index| format!("{:X},M{},50.00\n", rand::random::<u128>(), 10 * index)),
-    );
+    let payers = (0..arguments.member_count).step_by(PAYMENT_STRIDE);
+    let rows = String::from_iter(payers.map(|index| format!("{:X},M{index},50.00\n", rand::random::<u128>())));
     let file = InputFile {
         name: "bank.csv".into(),
         canonical_path: None,

@@ -4,7 +4,7 @@ use cowbridge_office::{AccountKeys, OfficeError, PendingEntries};
 use cowbridge_protocol::{DriverId, PublicKey};
 use cowbridge_treasury::{
     DAY_S, Grants, InvitationRow, Invitations, LateSaleIndex, LateSaleState, Members, NetworkReports, PhoneLinks,
-    Positions, Result, TreasuryError,
+    Phones, Positions, Result, SharedBalances, TreasuryError,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,12 +26,13 @@ impl Bookkeeper {
     pub fn link_phone(&mut self, member: &str, key: PublicKey, time: i64) -> Result<()> {
         let (row, key_driver) =
             (Members::new(&self.treasury).get_member(member)?, self.office.get_registry()?.find_driver(&key));
-        if row.driver.is_some() {
-            return if row.driver == key_driver { Ok(()) } else { Err(TreasuryError::OtherPhone(member.into())) };
+        if Members::new(&self.treasury).list_drivers(member)?.into_iter().any(|driver| Some(driver) == key_driver) {
+            return Ok(());
         }
-        if let Some(owner) =
-            key_driver.map_or(Ok(None), |driver| Members::new(&self.treasury).find_member_id(driver))?
-        {
+        if row.driver.is_some() {
+            return Err(TreasuryError::OtherPhone(member.into()));
+        }
+        if let Some(owner) = key_driver.map_or(Ok(None), |driver| Phones::new(&self.treasury).find_owner_id(driver))? {
             return Err(TreasuryError::OtherMember(owner));
         }
         if row.is_closed {
@@ -52,10 +53,18 @@ impl Bookkeeper {
         Invitations::new(&self.treasury).insert_invitation(&code_hash, &row)
     }
 
+    /// For a member with several phones, it adds up those that are not closed, and names the first.
     pub fn describe_account(&mut self, member: &str, time: i64) -> Result<AccountChange> {
         self.refresh_if_complete(time)?;
-        let driver = Members::new(&self.treasury).get_driver(member)?;
-        let (credit_wh, credit_minor) = Positions::new(&self.treasury).sum_unspent_credit(driver)?;
+        let drivers = Members::new(&self.treasury).list_drivers(member)?;
+        let &driver = drivers.first().ok_or_else(|| TreasuryError::NoPhone(member.into()))?;
+        let (mut credit_wh, mut credit_minor) = (0, 0);
+        for &driver in &drivers {
+            if drivers.len() == 1 || !self.office.get_member(driver)?.is_closed {
+                let credit = Positions::new(&self.treasury).sum_unspent_credit(driver)?;
+                (credit_wh, credit_minor) = (credit_wh + credit.0, credit_minor + credit.1);
+            }
+        }
         Ok(AccountChange {
             driver,
             name: Members::new(&self.treasury).get_member(member)?.name,
@@ -78,19 +87,19 @@ impl Bookkeeper {
         Ok(())
     }
 
-    /// Checks that the account has been blocked for `waiting_days`, so that its last payments have become final.
-    pub fn check_closure(&mut self, member: &str, waiting_days: u32, time: i64) -> Result<()> {
-        self.require_all_records()?;
-        self.refresh(time)?;
-        let driver = Members::new(&self.treasury).get_driver(member)?;
-        let block_time =
-            Members::new(&self.treasury).get_member(member)?.block_time.ok_or(OfficeError::NotBlocked(driver))?;
+    /// Checks that the account has been blocked for `waiting_days`, so that its last payments have become final. Call
+    /// it after a refresh.
+    pub(crate) fn check_closure(&self, driver: DriverId, waiting_days: u32, time: i64) -> Result<()> {
+        let owner = Members::new(&self.treasury).get_owner(driver)?;
+        let block_time = owner.block_time.ok_or(OfficeError::NotBlocked(driver))?;
         let elapsed_days = (NetworkReports::new(&self.treasury).bound_time(time)?.start() - block_time).max(0) / DAY_S;
         if elapsed_days < waiting_days.into() {
             return Err(TreasuryError::StillWaiting { driver, elapsed_days, waiting_days });
         }
-        if !Grants::new(&self.treasury).list_uncollected_payments(driver)?.is_empty() {
-            return Err(TreasuryError::UncollectedPayments(member.into()));
+        let mut payments = Grants::new(&self.treasury).list_uncollected_payments(driver)?;
+        SharedBalances::new(&self.treasury).remove_shared_payments(driver, &mut payments)?;
+        if !payments.is_empty() {
+            return Err(TreasuryError::UncollectedPayments(owner.format_key()));
         }
         Ok(())
     }

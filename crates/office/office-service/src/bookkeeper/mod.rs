@@ -2,6 +2,7 @@
 
 mod accounts;
 mod disputes;
+mod phones;
 mod records;
 mod refresh;
 mod retirement;
@@ -11,7 +12,7 @@ mod top_ups;
 use std::sync::Arc;
 
 use cowbridge_ledger::LogState;
-use cowbridge_office::{Checkpoints, Office, Replacements};
+use cowbridge_office::{BalanceCursor, Checkpoints, Office, Replacements};
 use cowbridge_protocol::RecordNumber;
 
 use cowbridge_treasury::{
@@ -46,11 +47,13 @@ struct IndexPosition {
     /// The database has this many of the registry's applied records, except for `unstored_records`.
     record_count: usize,
     unstored_records: Arc<[RecordNumber]>,
+    /// `None` until a refresh has compared every balance.
+    balance_cursor: Option<Arc<BalanceCursor>>,
 }
 
 impl Bookkeeper {
     pub fn open(office: Office, treasury: Treasury, time: i64) -> Result<Self> {
-        let (office, (progress, position)) = (OfficeHandle::new(office), Default::default());
+        let (office, progress, position) = (OfficeHandle::new(office), treasury.progress.clone(), Default::default());
         let mut books = Self { office, treasury, progress, mirror: None, position, refresh_problem: None };
         books.load_database(time)?;
         Ok(books)
@@ -60,8 +63,14 @@ impl Bookkeeper {
     fn load_database(&mut self, time: i64) -> Result<()> {
         Replacements::new(&mut self.office)
             .restore_doubts(BalanceIndex::new(&self.treasury).list_doubts_wh()?.into_iter());
+        self.forget_balance_cursor();
         self.restore_records(time)?;
         LedgerFacts::new(&self.treasury).restore_facts(&mut self.office)
+    }
+
+    /// Makes the next refresh compare every balance with the ledger, and not only those that have changed.
+    pub(crate) fn forget_balance_cursor(&mut self) {
+        self.position.balance_cursor = None;
     }
 
     /// Lets the office and the index continue from a checkpoint of the office's books.

@@ -1,6 +1,5 @@
 //! Copies the office's final ledger into the database's index.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use cowbridge_office::{Balances, CreditPositions, LateSales, OfficeError, Replacements};
@@ -56,25 +55,36 @@ impl Bookkeeper {
     }
 
     pub(crate) fn refresh_chargers(&self, time: i64) -> Result<()> {
-        ChargerIndex::new(&self.treasury).store_chargers(self.office.get_node())?;
+        ChargerIndex::new(&self.treasury).store_chargers(&self.office)?;
         Retirements::new(&self.treasury)
             .store_later_activity(|charger, sequence| self.has_later_activity(charger, sequence, u32::MAX))?;
         LedgerClock::new(&self.treasury).store_ledger_time(&self.office, time)
     }
 
     fn refresh_balances(&mut self, time: i64) -> Result<()> {
-        let Self { office, treasury, .. } = self;
-        let run_reads = office.get_read_runner();
-        let rows = office.lend_to_reads(|| BalanceIndex::new(treasury).list_stored_balances())?;
-        let stored: HashMap<_, _> = rows.into_iter().map(|row| (row.driver, row)).collect();
-        for balance in Balances::new(office).list_balances_in_steps(&run_reads)? {
-            run_reads(office);
-            match stored.get(&balance.driver) {
-                Some(row) if *row == balance => continue,
+        let Self { office, treasury, position, progress, .. } = self;
+        let (index, (balances, cursor)) = (
+            BalanceIndex::new(treasury),
+            Balances::new(office).list_changed_balances(position.balance_cursor.as_deref())?,
+        );
+        for balance in progress.track("updating balances", balances) {
+            office.run_waiting_reads();
+            match index.find_stored_balance(balance.driver)? {
+                Some(row) if row == balance => continue,
                 Some(_) => {}
-                None => BalanceIndex::new(treasury).store_account(office, balance.driver, time)?,
+                None => index.store_account(office, balance.driver, time)?,
             }
-            BalanceIndex::new(treasury).store_balance(balance)?;
+            index.store_balance(balance)?;
+        }
+        position.balance_cursor = Some(cursor.into());
+        if cfg!(debug_assertions) {
+            for balance in Balances::new(office).list_balances()? {
+                assert_eq!(
+                    index.find_stored_balance(balance.driver)?,
+                    Some(balance),
+                    "the refresh has missed a change"
+                );
+            }
         }
         BalanceIndex::new(treasury).store_ledger_sales(CreditPositions::new(office).list_sales_wh())?;
         BalanceIndex::new(treasury).store_awaited_recalls(CreditPositions::new(office).list_unrecalled_credit())?;
@@ -104,9 +114,8 @@ impl Bookkeeper {
 
     fn refresh_sessions(&mut self, time: i64) -> Result<()> {
         let Self { office, treasury, position, progress, .. } = self;
-        let run_reads = office.get_read_runner();
         let begin_log = |log_index: usize, log_count: usize| {
-            run_reads(office);
+            office.run_waiting_reads();
             progress.set_progress("reading the ledger", log_index as u64, log_count as u64);
         };
         let postings = SessionIndex::new(treasury).advance_cursors(
@@ -115,7 +124,6 @@ impl Bookkeeper {
             begin_log,
             time,
         )?;
-        progress.set_progress("booking sessions", 0, postings.count_sessions() as u64);
         office.lend_to_reads(|| SessionIndex::new(treasury).store_postings(postings, time))
     }
 }

@@ -117,6 +117,16 @@ impl Scheduler {
         });
     }
 
+    /// Runs the waiting reads in this thread, if the records are stored.
+    fn run_reads(&self, office: &Office) {
+        let mut state = self.state.lock();
+        if !state.reads.is_empty() && state.are_records_stored(office) {
+            let reads = std::mem::take(&mut state.reads);
+            drop(state);
+            reads.into_iter().for_each(|read| read(office));
+        }
+    }
+
     fn close(&self) {
         self.update_state(|state| state.is_closed = true);
     }
@@ -179,8 +189,12 @@ pub struct OfficeHandle {
 }
 
 impl OfficeHandle {
-    pub(crate) fn new(office: Office) -> Self {
-        Self { scheduler: Arc::default(), office: Some(office.into()) }
+    pub(crate) fn new(mut office: Office) -> Self {
+        let scheduler = Arc::<Scheduler>::default();
+        // The scheduler owns the office between transactions.
+        let weak_scheduler = Arc::downgrade(&scheduler);
+        office.set_read_runner(move |office| weak_scheduler.upgrade().iter().for_each(|it| it.run_reads(office)));
+        Self { scheduler, office: Some(office.into()) }
     }
 
     /// Takes the office once the contacts have had their share, and pauses them.
@@ -193,7 +207,7 @@ impl OfficeHandle {
         (self.office, state.is_requested) = (state.office.take(), false);
         state.pause_start.get_or_insert_with(Instant::now);
         drop(state);
-        self.get_read_runner()(self);
+        self.run_waiting_reads();
     }
 
     /// Gives the office to the worker. Contacts stay paused.
@@ -216,19 +230,6 @@ impl OfficeHandle {
 
     pub(crate) fn are_records_stored(&self) -> bool {
         self.scheduler.state.lock().are_records_stored(self)
-    }
-
-    /// Returns a function for the steps of long work. It runs the waiting reads, if the records are stored.
-    pub(crate) fn get_read_runner(&self) -> impl Fn(&Office) + use<> {
-        let scheduler = self.scheduler.clone();
-        move |office| {
-            let mut state = scheduler.state.lock();
-            if !state.reads.is_empty() && state.are_records_stored(office) {
-                let reads = std::mem::take(&mut state.reads);
-                drop(state);
-                reads.into_iter().for_each(|read| read(office));
-            }
-        }
     }
 
     /// Calls `run` while the worker runs reads, if the records are stored.

@@ -3,8 +3,8 @@
 use cowbridge_office::{Destinations, OfficeError, split_amount};
 use cowbridge_protocol::{ChargerId, DriverId, MAX_GRANT_PART_COUNT, RESERVE, TopUpRequest, merge_parts};
 use cowbridge_treasury::{
-    Deliveries, Grants, HeldPayments, Members, Payment, Payments, Result, ReturnedGrants, TreasuryError,
-    compute_match_key,
+    Deliveries, Grants, HeldPayments, Members, Payment, Payments, Result, ReturnedGrants, SharedBalances,
+    TreasuryError, compute_match_key,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,7 @@ pub struct Collection {
     pub driver: DriverId,
     pub member_id: Option<String>,
     pub name: Option<String>,
+    /// A share of a shared balance counts as one.
     pub payment_count: usize,
     pub amount_wh: u64,
     /// Payments that may have been collected, moved or voided before a restore, and so wait for the treasurer.
@@ -38,13 +39,16 @@ impl<'a> TopUps<'a> {
         Self { books, time }
     }
 
-    /// Credits all uncollected payments of the phone's member, split in the proportions of `request`. With `member`, a
+    /// Call it before an enrolment, whose signature a refused grant would not undo.
+    pub(crate) fn check_request(&self, request: &TopUpRequest) -> Result<()> {
+        if request.parts_wh.is_empty() { Ok(()) } else { self.list_usable_parts(request).map(drop) }
+    }
+
+    /// Credits all uncollected payments of the phone's member, or its share of them, split in the proportions of `request`. With `member`, a
     /// member's first phone is enrolled. Repeating a request credits nothing, and neither does one without parts.
     pub fn collect_payments(&mut self, request: &TopUpRequest, member: Option<&str>) -> Result<Collection> {
         if let Some(member) = member {
-            if !request.parts_wh.is_empty() {
-                self.list_usable_parts(request)?;
-            }
+            self.check_request(request)?;
             self.books.link_phone(member, request.key, self.time)?;
         }
         let driver = self.books.office.get_registry()?.find_driver(&request.key).ok_or(TreasuryError::UnknownPhone)?;
@@ -57,20 +61,25 @@ impl<'a> TopUps<'a> {
 
     /// Like [`Self::collect_payments`], for a `request` that need not come from the driver's phone.
     pub fn credit_payments(&mut self, driver: DriverId, request: &TopUpRequest) -> Result<Collection> {
-        let owner = Members::new(&self.books.treasury).get_owner(driver)?;
+        let owner = Members::new(&self.books.treasury).get_payer(&format!("#{driver}"))?;
         let mut payments = HeldPayments::new(&self.books.treasury).list_collectable(driver)?;
         let held_payment_count =
             Grants::new(&self.books.treasury).list_uncollected_payments(driver)?.len() - payments.len();
         if request.parts_wh.is_empty() {
             payments.clear();
         }
+        SharedBalances::new(&self.books.treasury).remove_shared_payments(driver, &mut payments)?;
         payments.iter().try_for_each(|payment| self.sign_top_up(request, payment))?;
+        let mut amounts_wh = Vec::from_iter(payments.iter().map(|payment| payment.amount_wh));
+        if owner.phone_count > 0 && !request.parts_wh.is_empty() {
+            amounts_wh.extend(self.draw_share(driver, request)?);
+        }
         Ok(Collection {
             driver,
             member_id: owner.member_id,
             name: owner.name,
-            payment_count: payments.len(),
-            amount_wh: payments.iter().map(|payment| payment.amount_wh as u64).sum(),
+            payment_count: amounts_wh.len(),
+            amount_wh: amounts_wh.iter().sum::<i64>() as u64,
             held_payment_count,
         })
     }
@@ -177,30 +186,45 @@ impl<'a> TopUps<'a> {
         }
     }
 
-    fn sign_top_up(&mut self, request: &TopUpRequest, payment: &Payment) -> Result<()> {
+    /// Returns the energy of the grant, if a share is due. The other phones' shares depend on this one's credit, so its
+    /// position is updated at once.
+    fn draw_share(&mut self, driver: DriverId, request: &TopUpRequest) -> Result<Option<i64>> {
+        self.books.update_positions(self.time)?;
+        let Some(share) = SharedBalances::new(&self.books.treasury).find_share(driver, self.time)? else {
+            return Ok(None);
+        };
+        let request = self.scale_request(request, share.amount_wh)?;
+        self.books.office.sign_draw(&request, share.value_minor, self.time)?;
+        self.books.store_records(self.time)?;
+        self.books.update_positions(self.time)?;
+        Ok(Some(share.amount_wh))
+    }
+
+    /// Returns `request` with usable parts that add up to `amount_wh`.
+    fn scale_request(&self, request: &TopUpRequest, amount_wh: i64) -> Result<TopUpRequest> {
         let driver = self.books.office.get_registry()?.find_driver(&request.key).ok_or(TreasuryError::UnknownPhone)?;
         let mut parts_wh = match (self.list_usable_parts(request), request.parts_wh.first()) {
             // The driver has paid, so if the request names only stopped chargers, the office chooses others.
             (Err(TreasuryError::NoUsableCharger), Some(&(charger, _))) => split_amount(
-                payment.amount_wh as u32,
+                amount_wh as u32,
                 &Destinations::new(&self.books.office).choose_destinations(driver, charger),
             ),
             (result, _) => result?,
         };
         let weights = Vec::from_iter(parts_wh.iter().map(|&(charger, part_wh)| (charger, i64::from(part_wh))));
-        if weights.iter().map(|&(_, weight)| weight).sum::<i64>() != payment.amount_wh {
-            parts_wh = split_amount(payment.amount_wh as u32, &weights);
+        if weights.iter().map(|&(_, weight)| weight).sum::<i64>() != amount_wh {
+            parts_wh = split_amount(amount_wh as u32, &weights);
         }
+        Ok(TopUpRequest { parts_wh, ..request.clone() })
+    }
+
+    fn sign_top_up(&mut self, request: &TopUpRequest, payment: &Payment) -> Result<()> {
+        let request = self.scale_request(request, payment.amount_wh)?;
         let reference = Grants::new(&self.books.treasury).choose_grant_reference(&self.books.office, payment)?;
         if let Some((driver, grant)) = self.books.office.find_top_up(&reference)? {
             return Err(OfficeError::ReferenceReused { reference, driver, amount_wh: grant.sum_amount_wh() }.into());
         }
-        self.books.office.sign_top_up(
-            &TopUpRequest { parts_wh, ..request.clone() },
-            &reference,
-            payment.get_grant_value(),
-            self.time,
-        )?;
+        self.books.office.sign_top_up(&request, &reference, payment.get_grant_value(), self.time)?;
         self.books.store_records(self.time)
     }
 }

@@ -103,11 +103,11 @@ fn statements_are_numbered_without_gaps_and_show_vat() {
     cooperative.spread_updates();
     (0..2).for_each(|_| _ = cooperative.call(ClosePeriod::default()));
     let treasury = Treasury::open(&cooperative.get_directory().get_database_path()).unwrap();
-    let summaries = [1, 2].map(|period| HostStatements::new(&treasury).list_statements(period, 0, 10).unwrap());
+    let summaries = [1, 2].map(|period| HostStatements::new(&treasury).list_statements(period, |_| true, 10).unwrap());
     let rows = Vec::from_iter(summaries.iter().flatten().map(|row| (row.number, row.gross_minor, row.vat_minor)));
     assert_eq!(rows, [(1, 2_000, 150), (2, 2_000, 150), (3, 3_000, 225), (4, 0, 0), (5, 0, 0)]);
     let summary = HostStatements::new(&treasury)
-        .list_statements(1, 0, u32::MAX)
+        .list_statements(1, |_| true, usize::MAX)
         .unwrap()
         .into_iter()
         .find(|row| row.name.as_deref() == Some("Dairy"));

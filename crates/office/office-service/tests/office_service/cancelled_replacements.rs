@@ -3,10 +3,10 @@
 use cowbridge_office_service::charger_keys::IssuedCharger;
 use cowbridge_office_service::charger_replacement::ReplaceCharger;
 use cowbridge_office_service::duties::RunDuties;
-use cowbridge_office_service::inspection::InspectDriver;
+use cowbridge_office_service::inspection::InspectMember;
 use cowbridge_office_service::lookup::GetCharger;
 use cowbridge_office_service::retirement::CancelRetirement;
-use cowbridge_protocol::{ChargerId, DriverId};
+use cowbridge_protocol::ChargerId;
 
 use crate::cooperative::{CHARGER_COUNT, Cooperative};
 use crate::retirements::{run_days, schedule_retirement};
@@ -34,7 +34,7 @@ fn cancel_replacement(cooperative: &Cooperative) {
 
 /// Returns the credit of member 1 by charger.
 fn list_holdings_wh(cooperative: &Cooperative) -> Vec<(String, i64)> {
-    cooperative.call(InspectDriver { driver: DriverId(1) }).holdings_wh
+    cooperative.call(InspectMember { member: "#1".into() }).holdings_wh
 }
 
 fn is_successor_retiring(cooperative: &Cooperative) -> bool {

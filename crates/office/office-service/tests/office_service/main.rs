@@ -31,6 +31,7 @@ mod lost_refunds;
 mod lost_repayments;
 mod mirrors;
 mod new_logs;
+mod phones;
 mod prices;
 mod random_histories;
 mod recovery;

@@ -4,7 +4,7 @@ use cowbridge_office::ReserveGrant;
 use cowbridge_office_service::accounts::{Block, CloseAccount, Collect};
 use cowbridge_office_service::allowance::SignAllowances;
 use cowbridge_office_service::delivery::DeliverPayments;
-use cowbridge_office_service::inspection::InspectDriver;
+use cowbridge_office_service::inspection::InspectMember;
 use cowbridge_office_service::money::{ChargeBack, RefundAccount};
 use cowbridge_office_service::reserves::GrantReserve;
 use cowbridge_office_service::restore::Resume;
@@ -59,7 +59,7 @@ fn go_online(cooperative: &mut Cooperative) -> bool {
 }
 
 fn get_reserve_wh(cooperative: &Cooperative) -> u32 {
-    cooperative.call(InspectDriver { driver: cooperative.phones[0].get_driver().unwrap() }).reserve_wh
+    cooperative.call(InspectMember { member: "M0".into() }).reserve_wh
 }
 
 pub fn buy_energy(cooperative: &mut Cooperative, charger: ChargerId, requested_wh: u32) -> u32 {
@@ -296,7 +296,7 @@ fn advance_is_repaid_once_by_the_wallet_and_the_office_together() {
     assert_eq!(cooperative.phones[0].get_balance(cooperative.advance_time(0)).debts, []);
     cooperative.advance_time(2 * DAY_S);
     (0..2).for_each(|_| _ = cooperative.spread_updates());
-    let balance = cooperative.call(InspectDriver { driver: cooperative.phones[0].get_driver().unwrap() });
+    let balance = cooperative.call(InspectMember { member: "M0".into() });
     assert!(balance.holdings_wh.iter().all(|(name, _)| name != "C5"), "{:?}", balance.holdings_wh);
 }
 

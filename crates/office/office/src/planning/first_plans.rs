@@ -44,6 +44,16 @@ impl<'a> PendingLogs<'a> {
             && !has_signed(&self.office.node, charger)
     }
 
+    pub fn list_unissued(self) -> impl Iterator<Item = ChargerId> {
+        self.office
+            .planning
+            .installation
+            .unissued_chargers
+            .iter()
+            .copied()
+            .filter(move |&charger| self.is_unissued(charger))
+    }
+
     pub fn is_pending(self, log: ChargerId) -> bool {
         self.office.node.get_replica().get_directory().get_first_plan(log) == PlanId::PENDING
     }

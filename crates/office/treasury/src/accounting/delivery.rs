@@ -2,7 +2,7 @@
 
 use cowbridge_protocol::{ChargerId, DriverId};
 
-use crate::{DAY_S, Periods, Result, Treasury};
+use crate::{DAY_S, Periods, Result, SharedBalances, Treasury};
 
 /// A phone that is online collects first, with a split that also reflects its planned trips.
 pub const COLLECTION_TIMEOUT_S: i64 = DAY_S;
@@ -19,15 +19,21 @@ impl<'a> Deliveries<'a> {
         Self { treasury }
     }
 
-    /// Returns the active drivers with an uncollected payment that was recorded by `record_time`.
-    pub fn list_waiting_drivers(self, record_time: i64) -> Result<Vec<DriverId>> {
-        self.treasury.query_rows(
+    /// Returns the active drivers with an uncollected payment or a share that has waited since `record_time`.
+    pub fn list_waiting_drivers(self, record_time: i64, time: i64) -> Result<Vec<DriverId>> {
+        let mut drivers = SharedBalances::new(self.treasury).list_waiting_drivers(record_time, time)?;
+        drivers.extend(self.treasury.query_rows::<DriverId>(
             "SELECT balances.driver
              FROM uncollected_payments AS payment LEFT JOIN members USING (member_id)
              CROSS JOIN balances ON balances.driver = coalesce(members.driver, payment.driver)
-             WHERE block_time IS NULL GROUP BY balances.driver HAVING min(record_time) <= ?",
+             WHERE block_time IS NULL
+             AND NOT (kind = 'bank' AND EXISTS (SELECT 1 FROM phones WHERE member_id = payment.member_id))
+             GROUP BY balances.driver HAVING min(record_time) <= ?",
             [record_time],
-        )
+        )?);
+        drivers.sort();
+        drivers.dedup();
+        Ok(drivers)
     }
 
     /// Returns the driver's latest final sessions as (time, charger, paid Wh), oldest first.

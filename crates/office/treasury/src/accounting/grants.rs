@@ -7,7 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounting::payments::{Payment, PaymentKind, compute_match_key};
 use crate::recovery::missing_credit::MISSING_RECORD;
-use crate::{Account, Journal, Payments, Result, ReturnedGrants, Treasury};
+use crate::{Account, Journal, Payments, Result, ReturnedGrants, SharedBalances, Treasury};
+
+const UNCOLLECTED_PAYMENTS_SQL: &str = "
+    SELECT * FROM uncollected_payments WHERE member_id = (SELECT member_id FROM members WHERE driver = ?1)
+    UNION ALL SELECT * FROM uncollected_payments WHERE driver = ?1 ORDER BY time, id";
 
 /// A top-up.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -76,10 +80,7 @@ impl<'a> Grants<'a> {
     }
 
     pub fn list_uncollected_payments(self, driver: DriverId) -> Result<Vec<Payment>> {
-        let sql =
-            "SELECT * FROM uncollected_payments WHERE member_id = (SELECT member_id FROM members WHERE driver = ?1)
-                   UNION ALL SELECT * FROM uncollected_payments WHERE driver = ?1 ORDER BY time, id";
-        self.treasury.query_rows(sql, [driver])
+        self.treasury.query_rows(UNCOLLECTED_PAYMENTS_SQL, [driver])
     }
 
     /// Returns the reference to sign for a collectable payment. Its own may be taken by a grant that has turned out to
@@ -150,6 +151,9 @@ impl<'a> Grants<'a> {
         }
         let sql = "UPDATE balances SET granted_wh = granted_wh + ?1, escrow_wh = escrow_wh + ?1 WHERE driver = ?2";
         self.treasury.execute(sql, (amount_wh, driver))?;
+        if office.is_draw(issued) {
+            return SharedBalances::new(self.treasury).book_draw(driver, issued, time);
+        }
         let unmatched_minor = None;
         let grant = Grant {
             record,
@@ -161,8 +165,13 @@ impl<'a> Grants<'a> {
             stated_repaid_minor,
         };
         let is_exact = |payment: &Payment| grant.has_amount_of(payment) && grant.has_reference_of(office, payment);
-        let returned_grants = ReturnedGrants::new(self.treasury);
-        match self.list_uncollected_payments(driver)?.into_iter().find(is_exact) {
+        let (returned_grants, mut exact_payment) = (ReturnedGrants::new(self.treasury), None);
+        // A collection signs the oldest payment first, so this reads one row for each of its grants.
+        self.treasury.visit_rows_while(UNCOLLECTED_PAYMENTS_SQL, [driver], |payment| {
+            exact_payment = Some(payment).filter(is_exact);
+            Ok(exact_payment.is_none())
+        })?;
+        match exact_payment {
             Some(payment) => returned_grants.collect_payment(&grant, payment, stated_value_minor, time),
             None => returned_grants.match_exactly(office, self.credit_unmatched_grant(grant, time)?, time),
         }

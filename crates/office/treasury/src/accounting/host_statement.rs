@@ -213,16 +213,31 @@ impl<'a> HostStatements<'a> {
         )
     }
 
-    /// Returns up to `max_count` statements of a closed period from `offset` on, in the order of their numbers.
-    pub fn list_statements(self, period: u32, offset: u32, max_count: u32) -> Result<Vec<StatementSummary>> {
-        self.treasury.query_rows(
-            "SELECT number, coalesce(member_id, '#' || driver) AS member, name, coalesce(cost_minor, 0) AS gross_minor,
-                    coalesce(vat_minor, 0) AS vat_minor
-             FROM statements LEFT JOIN driver_totals USING (period, driver) WHERE period = ?1
+    /// Returns the first `max_count` statements of a closed period that `is_match` accepts, in the order of their numbers.
+    pub fn list_statements(
+        self,
+        period: u32,
+        is_match: impl Fn(&StatementSummary) -> bool,
+        max_count: usize,
+    ) -> Result<Vec<StatementSummary>> {
+        let mut summaries = Vec::new();
+        self.treasury.visit_rows_while(
+            "SELECT number, coalesce(member_id, '#' || driver) AS member, name,
+                    coalesce(shared_minor, cost_minor, 0) AS gross_minor, coalesce(shared_vat_minor, vat_minor, 0) AS vat_minor
+             FROM statements LEFT JOIN driver_totals USING (period, driver)
+             LEFT JOIN (SELECT member_id, sum(cost_minor) AS shared_minor, sum(vat_minor) AS shared_vat_minor
+                        FROM statement_phones JOIN driver_totals USING (period, driver) WHERE period = ?1 GROUP BY member_id)
+                 USING (member_id)
+             WHERE period = ?1 AND number > 0
              UNION ALL SELECT number, NULL, payee, gross_minor, vat_minor FROM host_statements WHERE period = ?1
-             ORDER BY number LIMIT ?3 OFFSET ?2",
-            (Periods::new(self.treasury).resolve_period(Some(period))?, offset, max_count),
-        )
+             ORDER BY number",
+            [Periods::new(self.treasury).resolve_period(Some(period))?],
+            |summary| {
+                summaries.extend(Some(summary).filter(&is_match));
+                Ok(summaries.len() < max_count)
+            },
+        )?;
+        Ok(summaries)
     }
 
     /// `number` is that of a host's [`StatementSummary`].

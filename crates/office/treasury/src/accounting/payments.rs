@@ -184,12 +184,19 @@ impl<'a> Payments<'a> {
 
     /// Fails for a driver without a member.
     pub fn get_member_id(self, key: &str) -> Result<String> {
-        Members::new(self.treasury).get_member(key)?.member_id.ok_or_else(|| TreasuryError::UnknownMember(key.into()))
+        Members::new(self.treasury).get_payer(key)?.member_id.ok_or_else(|| TreasuryError::UnknownMember(key.into()))
     }
 
+    /// Returns the account that gets a make-good. A member with several phones must name one.
     pub(crate) fn get_open_member(self, key: &str) -> Result<MemberRow> {
         let member = Members::new(self.treasury).get_member(key)?;
-        if member.is_closed { Err(TreasuryError::AccountClosed(key.into())) } else { Ok(member) }
+        match member {
+            MemberRow { is_closed: true, .. } => Err(TreasuryError::AccountClosed(key.into())),
+            MemberRow { phone_count: 1.., .. } => {
+                Members::new(self.treasury).get_owner(Members::new(self.treasury).get_driver(key)?)
+            }
+            _ => Ok(member),
+        }
     }
 
     /// Like [`Self::get_open_member`], but a closed account takes a payment that a restore shows to be missing: that of

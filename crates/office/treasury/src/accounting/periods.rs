@@ -51,7 +51,11 @@ impl<'a> Periods<'a> {
         self.treasury.execute_batch(
             "INSERT INTO payouts SELECT * FROM open_payouts;
              INSERT INTO statements SELECT number + row_number() OVER (ORDER BY member_id, driver), open_statements.*
-             FROM last_statement, open_statements",
+             FROM last_statement, open_statements WHERE member_id NOT NULL OR driver NOT IN (SELECT driver FROM phones);
+             INSERT INTO statements
+             SELECT (SELECT min(0, min(number)) FROM statements) - row_number() OVER (ORDER BY driver), * FROM open_statements
+             WHERE member_id IS NULL AND driver IN (SELECT driver FROM phones);
+             INSERT INTO statement_phones SELECT * FROM open_statement_phones",
         )
     }
 

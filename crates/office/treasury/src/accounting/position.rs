@@ -61,6 +61,8 @@ pub(crate) struct PositionInputs {
     /// What has gone to the bank as a refund of overpaid debt, and of the closed account.
     pub paid_overpayment_minor: i64,
     pub paid_account_minor: i64,
+    /// Whether the driver is one of several phones, whose debt outlasts its account.
+    pub has_shared_balance: bool,
 }
 
 /// Running totals. The journal gets the change of each.
@@ -172,7 +174,7 @@ pub(crate) fn compute_position(inputs: &PositionInputs) -> Position {
     if let (AccountState::Forfeited, Some(refund_minor)) = (state, refunds_minor.last_mut()) {
         terms.forfeited_minor = std::mem::replace(refund_minor, inputs.paid_account_minor) - inputs.paid_account_minor;
     }
-    if is_settled {
+    if is_settled && !inputs.has_shared_balance {
         // A leaver still owes the money that both a refund and a reversal have returned.
         let paid_minor: i64 = claims_minor.iter().map(|claim| claim.1).sum();
         terms.lost_debt_minor = (receivable_minor - paid_minor.min(debt_minor).max(0)).max(0);

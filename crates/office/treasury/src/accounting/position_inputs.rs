@@ -93,7 +93,7 @@ impl<'a> InputReader<'a> {
         };
         push_lot(self.build_opening_lot(opening_wh), 0);
         let sql = format!(
-            "SELECT grants.amount_wh, coalesce(surplus_grants.value_minor, payments.value_minor, unmatched_minor, 0),
+            "SELECT grants.amount_wh, coalesce(surplus_grants.value_minor, payments.value_minor, unmatched_minor, stated_value_minor, 0),
                     payments.kind IS 'make_good', {RETURNED_SQL}, grants.record, 0
              FROM grants LEFT JOIN surplus_grants USING (record) LEFT JOIN payments USING (record)
              WHERE grants.driver = ?1 AND grants.kind = 'top-up'
@@ -188,9 +188,13 @@ impl<'a> InputReader<'a> {
                            FROM payments WHERE member_id = ?1 OR driver = ?2)
                         + (SELECT coalesce(sum(value_minor), 0) FROM grants CROSS JOIN surplus_grants USING (record)
                            WHERE EXISTS (SELECT 1 FROM surplus_grants) AND driver = ?2)
-                        + (SELECT coalesce(sum(amount_minor), 0) FROM reclaimed_refunds WHERE member IN (?1, '#' || ?2))";
-        let debt_minor = self.treasury.query_row(sql, (&owner.member_id, owner.driver))?;
-        let (mut inputs, mut forgiven_wh) = (PositionInputs { debt_minor, ..PositionInputs::default() }, 0);
+                        + (SELECT coalesce(sum(amount_minor), 0) FROM reclaimed_refunds WHERE member IN (?1, '#' || ?2))
+                        + (SELECT coalesce(sum(amount_minor), 0) FROM balance_entries
+                           WHERE kind = 'debt' AND (driver = ?2 OR member_id = ?1 AND +driver IS NULL)),
+                          EXISTS (SELECT 1 FROM phones WHERE driver = ?2)";
+        let (debt_minor, has_shared_balance) = self.treasury.query_row(sql, (&owner.member_id, owner.driver))?;
+        let (mut inputs, mut forgiven_wh) =
+            (PositionInputs { debt_minor, has_shared_balance, ..PositionInputs::default() }, 0);
         if let Some(driver) = owner.driver {
             let sql = "SELECT CASE WHEN NOT is_closed THEN 'open' WHEN is_forfeited THEN 'forfeited'
                                    WHEN NOT is_forfeited THEN 'refunded' ELSE 'closed' END, written_off_wh

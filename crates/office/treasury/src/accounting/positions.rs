@@ -9,7 +9,7 @@ use cowbridge_protocol::DriverId;
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::payouts::Repayment;
-use crate::accounting::position::{Position, PositionInputs, Terms, compute_position};
+use crate::accounting::position::{AccountState, Position, PositionInputs, Terms, compute_position};
 use crate::accounting::position_inputs::{BookedRefund, InputReader};
 use crate::accounting::sales::{Batch, SupplyDigest};
 use crate::{Account, Journal, MemberRow, Members, Result, Treasury};
@@ -99,7 +99,7 @@ impl<'a> Positions<'a> {
         if keys.is_empty() {
             return Ok(());
         }
-        self.update_members(keys, time)?;
+        self.update_members(self.treasury.progress.track("updating positions", keys), time)?;
         self.treasury.execute("DELETE FROM changed_members", []).map(drop)
     }
 
@@ -116,7 +116,8 @@ impl<'a> Positions<'a> {
             };
             let position = compute_position(&inputs);
             let entry = Journal::new(self.treasury).begin_entry("", time).with_party(&owner.format_key());
-            let [old_postings, postings] = [stored.terms, position.terms].map(|it| list_postings(&it, owner.is_closed));
+            let [old_postings, postings] =
+                [stored.terms, position.terms].map(|it| list_postings(&it, inputs.state != AccountState::Open));
             for ((kind, debit, credit, amount_minor, energy_wh), old) in postings.into_iter().zip(old_postings) {
                 let entry = entry.clone().with_kind(kind).with_energy((energy_wh - old.4).abs());
                 entry.post(debit, credit, amount_minor - old.3)?;

@@ -62,16 +62,16 @@ impl<'a> Projections<'a> {
         }
     }
 
-    /// Returns the driver's statement of all periods as it will be once `sales` are final.
+    /// Returns the member's statement of all periods as it will be once the `sales` of each of their drivers are final.
     pub fn project_statement(
         self,
-        driver: DriverId,
-        sales: &[(ChargerId, PendingSales)],
+        member: &str,
+        sales: &[Vec<(ChargerId, PendingSales)>],
         time: i64,
     ) -> Result<Statement> {
         self.run_and_roll_back(|| {
-            self.book_pending_sales(sales, time)?;
-            Statements::new(self.treasury).build_statement(&format!("#{driver}"), None)
+            sales.iter().try_for_each(|sales| self.book_pending_sales(sales, time))?;
+            Statements::new(self.treasury).build_statement(member, None)
         })
     }
 

@@ -100,7 +100,7 @@ impl<'a> Reversals<'a> {
         self.describe_reversal(&payment.format_owner(), payment.amount_minor, amount_wh)
     }
 
-    fn describe_reversal(self, key: &str, amount_minor: i64, amount_wh: i64) -> Result<Reversal> {
+    pub fn describe_reversal(self, key: &str, amount_minor: i64, amount_wh: i64) -> Result<Reversal> {
         let member = Members::new(self.treasury).get_member(key)?;
         let debt_minor = Positions::new(self.treasury).compute_receivable_minor(&member, self.time)?;
         Ok(Reversal { member: member.format_key(), name: member.name, amount_minor, amount_wh, debt_minor })

@@ -304,7 +304,7 @@ impl<'a> Sales<'a> {
         }
         sessions.iter().enumerate().for_each(|(index, it)| add_change(it.driver, it.start_time, Some(index)));
         let mut valuations = vec![Valuation::default(); sessions.len()];
-        for (driver, (start_time, indexes)) in changes {
+        for (driver, (start_time, indexes)) in self.treasury.progress.track("valuing sessions", changes) {
             let (supply, usage) = (reader.read_supply(driver)?, reader.read_usage(driver)?);
             let new_sessions = Vec::from_iter(indexes.iter().map(|&index| sessions[index]));
             let credit = (&supply.lots, usage.delivered_wh - usage.closed_forgiven_wh);
@@ -313,8 +313,9 @@ impl<'a> Sales<'a> {
             Positions::new(self.treasury).mark_driver(driver)?;
         }
         // Rows are written in the order of their keys.
-        sessions
-            .iter()
+        self.treasury
+            .progress
+            .track("storing sessions", sessions)
             .zip(valuations)
             .try_for_each(|(session, valuation)| batch.insert_session(session, valuation))?;
         batch.post_totals(time)

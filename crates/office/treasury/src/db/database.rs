@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use crate::db::history::{BEGIN_BRANCH_SQL, read_schema_version};
 use crate::db::migration::SCHEMA_VERSION;
 use crate::db::mirror::Mirror;
-use crate::{Migration, Result, TreasuryError};
+use crate::{Migration, ProgressTracker, Result, TreasuryError};
 
 /// Only a migration makes a reader wait.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(600);
@@ -23,6 +23,8 @@ const STATEMENT_CACHE_CAPACITY: usize = 256;
 pub struct Treasury {
     pub(super) connection: Connection,
     pub(super) mirror: Option<Mirror>,
+    /// Of long work on this connection.
+    pub progress: ProgressTracker,
     /// The nesting of write transactions.
     depth: Cell<u32>,
     /// The connection's count of changed rows when the outermost transaction began.
@@ -56,6 +58,7 @@ impl Treasury {
         Ok(Self {
             connection,
             mirror: None,
+            progress: ProgressTracker::default(),
             depth: 0.into(),
             initial_change_count: 0.into(),
             branch_id: None.into(),
@@ -228,12 +231,27 @@ impl Treasury {
         parameters: impl Clone + Params,
         mut visit: impl FnMut(T) -> Result<()>,
     ) -> Result<()> {
+        self.visit_rows_while(sql, parameters, |row| visit(row).map(|()| true))
+    }
+
+    /// Like [`Self::visit_rows`], until `visit` returns false.
+    pub(crate) fn visit_rows_while<T: DeserializeOwned>(
+        &self,
+        sql: &str,
+        parameters: impl Clone + Params,
+        mut visit: impl FnMut(T) -> Result<bool>,
+    ) -> Result<()> {
         let mut statement = self.connection.prepare_cached(sql)?;
         if !statement.readonly() {
             // The first step makes all changes.
             self.prepare_write(|mirror| mirror.prepare_cached(sql)?.exists(parameters.clone()).map(drop))?;
         }
-        serde_rusqlite::from_rows(statement.query(parameters)?).try_for_each(|row| visit(row?))
+        for row in serde_rusqlite::from_rows(statement.query(parameters)?) {
+            if !visit(row?)? {
+                break;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn query_rows<T: DeserializeOwned>(&self, sql: &str, parameters: impl Clone + Params) -> Result<Vec<T>> {

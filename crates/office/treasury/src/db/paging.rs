@@ -4,6 +4,11 @@ use serde::{Deserialize, Serialize};
 
 pub const PAGE_SIZE: u32 = 50;
 
+/// Returns how many rows [`Paged::select`] reads for the page at `page_index`.
+pub fn count_page_rows(page_index: u32) -> usize {
+    (page_index as usize + 1) * PAGE_SIZE as usize + 1
+}
+
 #[derive(Debug, Deserialize, Serialize)]
 pub struct Paged<T> {
     /// At most `PAGE_SIZE`.

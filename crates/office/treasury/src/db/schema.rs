@@ -40,6 +40,7 @@ pub(crate) const VERSION_5_FILES: &[&str] = &[
     include_str!("schema/version_5/members.sql"),
     include_str!("schema/version_5/vouchers.sql"),
     include_str!("schema/version_5/tariffs.sql"),
+    include_str!("schema/version_5/phones.sql"),
 ];
 
 /// Triggers refuse to update or delete their rows.
@@ -54,5 +55,6 @@ pub(crate) const APPEND_ONLY_TABLES: &[&str] = &[
     "payment_files",
     "payouts",
     "periods",
+    "statement_phones",
     "statements",
 ];

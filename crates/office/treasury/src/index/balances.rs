@@ -35,8 +35,8 @@ impl<'a> BalanceIndex<'a> {
         Ok(())
     }
 
-    pub fn list_stored_balances(self) -> Result<Vec<Balance>> {
-        self.treasury.query_rows("SELECT * FROM balances", [])
+    pub fn find_stored_balance(self, driver: DriverId) -> Result<Option<Balance>> {
+        self.treasury.find_row("SELECT * FROM balances WHERE driver = ?", [driver])
     }
 
     /// The driver's account must have been stored.

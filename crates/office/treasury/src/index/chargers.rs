@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use cowbridge_node::Node;
+use cowbridge_office::Office;
 use cowbridge_protocol::{ChargerId, Offence, is_same_name};
 use rusqlite::params;
 
@@ -30,14 +30,25 @@ impl<'a> ChargerIndex<'a> {
     /// The node keeps statements only in memory, so their times stay as stored until newer ones arrive. The held
     /// length of a log in good standing never falls, so that it outlasts a restore of an older ledger. An imported
     /// position stays too.
-    pub fn store_chargers(self, node: &Node) -> Result<()> {
-        let (directory, members) = (node.get_replica().get_directory(), node.get_status().members);
+    pub fn store_chargers(self, office: &Office) -> Result<()> {
+        let (node, directory) = (office.get_node(), office.get_node().get_replica().get_directory());
+        let members: HashMap<_, _> =
+            node.get_status().members.into_iter().map(|member| (member.charger, member)).collect();
+        let columns = "(name, valley, latitude, longitude, standing, proof, held_length, final_length, news_time, statement_time,
+                        unaccepted_count, software_version, clock_offset_minutes, station_fault_count, backlog_entry_count, free_disk_mib)";
+        let values = "(?2, ?3, coalesce(?4, latitude), coalesce(?5, longitude), ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13, ?14, ?15, ?16, ?17)";
+        // Most rows are unchanged, and each written page would empty the cache of every reader.
+        let store_sql = format!(
+            "INSERT INTO chargers VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)
+             ON CONFLICT (charger) DO UPDATE SET {columns} = {values} WHERE {columns} IS NOT {values}"
+        );
         let rows = self.treasury.query_rows("SELECT charger, statement_time, held_length FROM chargers", [])?;
         let stored: HashMap<ChargerId, (Option<i64>, u32)> =
             rows.into_iter().map(|(charger, time, length)| (charger, (time, length))).collect();
         for charger in node.get_replica().list_log_ids() {
+            office.run_waiting_reads();
             let Some((info, log)) = directory.get_charger(charger).zip(node.get_log_status(charger)) else { continue };
-            let member = members.iter().find(|member| member.charger == charger);
+            let member = members.get(&charger);
             let (stored_time, stored_length) = stored.get(&charger).copied().unwrap_or_default();
             let statement_time = member.and_then(|member| member.statement_time).max(stored_time);
             let update_time = log.last_entry_time.max(statement_time);
@@ -58,9 +69,7 @@ impl<'a> ChargerIndex<'a> {
                 (None, false) => "good",
             };
             self.treasury.execute(
-                "REPLACE INTO chargers VALUES (
-                     ?, ?, ?, coalesce(?, (SELECT latitude FROM chargers WHERE charger = ?1)),
-                     coalesce(?, (SELECT longitude FROM chargers WHERE charger = ?1)), ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                &store_sql,
                 params![
                     charger,
                     info.name,

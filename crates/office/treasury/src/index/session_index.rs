@@ -57,10 +57,6 @@ pub struct Postings {
 }
 
 impl Postings {
-    pub fn count_sessions(&self) -> usize {
-        self.sessions.len()
-    }
-
     fn add_posting(
         &mut self,
         treasury: &Treasury,

@@ -98,6 +98,7 @@ impl<'a> CsvImporter<'a> {
         let (mut summary, mut row_numbers) = (ImportSummary::default(), HashMap::new());
         let report = self.treasury.write_atomically(|| {
             table.visit_all_rows(|row| -> Result<()> {
+                self.treasury.progress.count_step("importing rows", row_numbers.len() as u64 + 1, 0);
                 let (key, is_changed) = import_row(row)?;
                 if let Some(first) = row_numbers.insert(key.clone(), row.get_number()) {
                     return Err(row.reject(format!("{key:?} is in row {first} too; it must be unique")).into());

@@ -7,6 +7,7 @@ use crate::{Result, Treasury};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct InvitationRow {
+    /// For the replacement of a further phone, `#` and its driver.
     pub member_id: String,
     pub expiry_time: i64,
     /// Identifies the phone or the block that the invitation replaces. `None` for a member's first phone.
@@ -36,7 +37,7 @@ impl<'a> Invitations<'a> {
     /// Returns the invitation of the driver's member, expired or not, and the hash of its code.
     pub fn find_invitation_of(self, driver: DriverId) -> Result<Option<(String, InvitationRow)>> {
         let sql = "SELECT code_hash, member_id, expiry_time, replaced_enrolment
-                   FROM invitations JOIN members USING (member_id) WHERE driver = ?";
+                   FROM invitations WHERE member_id = coalesce((SELECT member_id FROM members WHERE driver = ?1), '#' || ?1)";
         Ok(self.treasury.find_row(sql, [driver])?.map(|(code_hash, member_id, expiry_time, replaced_enrolment)| {
             (code_hash, InvitationRow { member_id, expiry_time, replaced_enrolment })
         }))
@@ -65,7 +66,9 @@ impl<'a> Invitations<'a> {
     pub fn list_uninvited_members(self, time: i64) -> Result<Vec<String>> {
         self.treasury.query_rows(
             "SELECT member_id FROM members LEFT JOIN invitations USING (member_id)
-             WHERE driver IS NULL AND member_id NOT IN closed_members AND coalesce(expiry_time, ?1) <= ?1 ORDER BY member_id",
+             WHERE driver IS NULL AND member_id NOT IN closed_members AND coalesce(expiry_time, ?1) <= ?1
+             AND member_id NOT IN (SELECT member_id FROM phones UNION SELECT member_id FROM phone_invitations WHERE expiry_time > ?1)
+             ORDER BY member_id",
             [time],
         )
     }

@@ -26,7 +26,8 @@ const FACTS_SQL: &str = "
             WHERE payment = id AND (unmatched_minor IS NOT NULL OR is_written_off)) AS conflicting_record,
            EXISTS (SELECT 1 FROM unpaid_grants WHERE driver = owner)
                OR EXISTS (SELECT 1 FROM missing_credit WHERE driver = owner) AS has_unpaid_credit,
-           EXISTS (SELECT 1 FROM balances WHERE driver = owner AND is_closed) AS is_account_closed,
+           iif(owner IN (SELECT driver FROM phones) AND member_id NOT NULL, member_id IN closed_members,
+               EXISTS (SELECT 1 FROM balances WHERE driver = owner AND is_closed)) AS is_account_closed,
            EXISTS (SELECT 1 FROM receivables WHERE receivables.member = member_id AND receivables.amount_minor > 0) AS has_debt
     FROM (SELECT *, coalesce((SELECT driver FROM members WHERE member_id = candidates.member_id), driver) AS owner
           FROM candidates)
@@ -134,19 +135,29 @@ impl<'a> HeldPayments<'a> {
 
     /// Returns the driver's uncollected payments that are not held.
     pub fn list_collectable(self, driver: DriverId) -> Result<Vec<Payment>> {
-        let mut payments = Grants::new(self.treasury).list_uncollected_payments(driver)?;
+        let condition = "WHERE member_id = (SELECT member_id FROM members WHERE driver = ?1)
+                         UNION ALL SELECT * FROM uncollected_payments WHERE driver = ?1";
+        self.remove_held_payments(Grants::new(self.treasury).list_uncollected_payments(driver)?, condition, [driver])
+    }
+
+    /// Returns the member's uncollected payments that are not held, oldest first.
+    pub(crate) fn list_collectable_of_member(self, member_id: &str) -> Result<Vec<Payment>> {
+        let sql = "SELECT * FROM uncollected_payments WHERE member_id = ? ORDER BY time, id";
+        self.remove_held_payments(self.treasury.query_rows(sql, [member_id])?, "WHERE member_id = ?", [member_id])
+    }
+
+    /// `condition` selects `payments`.
+    fn remove_held_payments(
+        self,
+        mut payments: Vec<Payment>,
+        condition: &str,
+        parameters: impl Clone + Params,
+    ) -> Result<Vec<Payment>> {
         if !payments.is_empty() {
-            let condition = "WHERE member_id = (SELECT member_id FROM members WHERE driver = ?1)
-                             UNION ALL SELECT * FROM uncollected_payments WHERE driver = ?1";
-            let held_ids = Vec::from_iter(self.classify_payments(condition, [driver])?.iter().map(|(row, _)| row.id));
+            let held_ids = Vec::from_iter(self.classify_payments(condition, parameters)?.iter().map(|(row, _)| row.id));
             payments.retain(|payment| held_ids.binary_search(&payment.id).is_err());
         }
         Ok(payments)
-    }
-
-    /// Sums the driver's uncollected payments that are not held.
-    pub fn sum_collectable_wh(self, driver: DriverId) -> Result<i64> {
-        Ok(self.list_collectable(driver)?.iter().map(|payment| payment.amount_wh).sum())
     }
 
     /// Returns the held ones among the uncollected payments that `condition` selects, by ascending ID.

@@ -11,10 +11,11 @@ use crate::{
     StaffAccounts, Treasury, TreasuryError,
 };
 
-/// An invitation may have been used or revoked since. Even with a wrong clock, statement numbers skip one to two
-/// million, which is more than 40,000 members get in two years.
+/// An invitation may have been used or revoked since. Even with a wrong clock, statement numbers skip more than
+/// two years of monthly statements: one to two million for each 40,000 members.
 const BEGIN_HOLD_SQL: &str = "
     DELETE FROM invitations;
+    DELETE FROM phone_invitations;
     DELETE FROM confirmed_decisions;
     DELETE FROM released_payments;
     DELETE FROM restored_payments;
@@ -24,7 +25,8 @@ const BEGIN_HOLD_SQL: &str = "
     UPDATE status SET are_payouts_held = 1, restore_time = NULL, restore_count = restore_count + 1,
         restore_day = NULL, released_payment_id = NULL,
         held_payment_id = (SELECT coalesce(max(id), 0) FROM payments), held_tariff_id = (SELECT max(id) FROM tariffs),
-        reserved_statement_number = (SELECT (number / 1000000 + 2) * 1000000 FROM last_statement);";
+        reserved_statement_number = (SELECT (number / step + 2) * step
+            FROM last_statement, (SELECT (count(*) / 40000 + 1) * 1000000 AS step FROM members));";
 
 /// Statement numbers continue from the Unix time in milliseconds. No office issues 1,000 per second, so that is above
 /// the numbers of any earlier restore, even of one that this copy knows nothing of. A time from before
@@ -100,7 +102,10 @@ impl<'a> RestoreHold<'a> {
     /// Marks the database as a copy that may lack later changes, until [`Self::end_hold`].
     pub fn begin_hold(self) -> Result<RevokedAccess> {
         let revoked = RevokedAccess {
-            invitation_count: self.treasury.query_row("SELECT count(*) FROM invitations", [])?,
+            invitation_count: self.treasury.query_row(
+                "SELECT (SELECT count(*) FROM invitations) + (SELECT count(*) FROM phone_invitations)",
+                [],
+            )?,
             staff: StaffAccounts::new(self.treasury)
                 .list_staff()?
                 .into_iter()

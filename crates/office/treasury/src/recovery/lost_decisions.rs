@@ -33,7 +33,7 @@ impl DecisionKind {
             Self::Blocks => "Blocks and replacements of lost phones, and revoked allowances",
             Self::Retirements => "Thefts and retirements of chargers, and cancelled retirements",
             Self::Prices => "Prices, with the time at which each took effect",
-            Self::Parties => "Members, hosts, bank accounts and payout corrections",
+            Self::Parties => "Members, the limits of their phones, hosts, bank accounts and payout corrections",
             Self::Payments => "Bank files, assignments, voids, chargebacks, refunds, make-goods and desk top-ups",
         }
     }

@@ -71,8 +71,9 @@ impl<'a> MissingCredit<'a> {
 
     /// Makes an uncollected payment pay for as much of its member's missing credit, instead of the cooperative.
     pub(crate) fn match_missing_credit(self, payment: &Payment, time: i64) -> Result<Grant> {
-        let grant =
-            build_missing_grant(Members::new(self.treasury).get_driver(&payment.format_owner())?, payment.amount_wh);
+        let driver = Members::new(self.treasury).get_member(&payment.format_owner())?.driver;
+        let driver = driver.ok_or_else(|| TreasuryError::NoPhone(payment.format_owner()))?;
+        let grant = build_missing_grant(driver, payment.amount_wh);
         if self.sum_unmatched_missing_wh(grant.driver)? >= grant.amount_wh {
             let sql = "UPDATE missing_credit SET made_good_wh = made_good_wh + ? WHERE driver = ?";
             self.treasury.execute(sql, (grant.amount_wh, grant.driver))?;

@@ -103,7 +103,9 @@ impl<'a> Auditor<'a> {
             *total = (total.0 + session_count, total.1 + energy_wh);
             Ok(())
         };
-        for (charger, sequence) in BTreeMap::from_iter(first_sequences) {
+        for (charger, sequence) in
+            self.treasury.progress.track("checking sessions", BTreeMap::from_iter(first_sequences))
+        {
             self.treasury.visit_rows(OPEN_SESSIONS_SQL, (charger, sequence, period), &mut add_row)?;
         }
         self.treasury.visit_rows(LATE_CLOSES_SQL, [period], add_row)?;
@@ -167,6 +169,7 @@ impl<'a> Auditor<'a> {
 
     fn list_different_members(self) -> Result<Vec<String>> {
         let (reader, mut keys) = (InputReader::new(self.treasury)?, Vec::new());
+        let (mut done_count, total_count) = (0, self.treasury.query_row("SELECT count(*) FROM balances", [])?);
         let sql =
             "SELECT coalesce(member_id, '#' || driver), coalesce(credit_minor, 0), coalesce(written_off_minor, 0),
                           coalesce(overdraft_minor, 0)
@@ -177,6 +180,8 @@ impl<'a> Auditor<'a> {
             sql,
             [],
             |(key, credit_minor, written_off_minor, overdraft_minor): (String, _, _, _)| {
+                done_count += 1;
+                self.treasury.progress.count_step("checking positions", done_count, total_count);
                 let (owner, positions) = (Members::new(self.treasury).get_member(&key)?, Positions::new(self.treasury));
                 let (inputs, refunds) = reader.read_inputs(&owner)?;
                 let (position, stored) = (compute_position(&inputs), positions.load_position(owner.driver)?);

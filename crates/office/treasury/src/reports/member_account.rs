@@ -9,8 +9,8 @@ use crate::accounting::payments::INSTANT_SQL;
 use crate::accounting::positions::StoredPosition;
 use crate::banking::BankAccounts;
 use crate::{
-    ForgivenDebt, ForgivenDebts, Grants, HeldPayments, HostStatements, Members, OwedGrant, Positions, Prices, Result,
-    Tariff, Treasury,
+    ForgivenDebt, ForgivenDebts, Grants, HostStatements, Members, OwedGrant, Positions, Prices, Result, SharedAccount,
+    SharedBalances, Tariff, Treasury,
 };
 
 /// A final payment.
@@ -127,6 +127,14 @@ pub struct MemberAccount {
     pub sellers: Vec<Seller>,
     /// Those of the booked sessions, and all in the valleys where the wallet last placed credit.
     pub sites: Vec<Site>,
+    /// For a member with several phones, or with a limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[ts(optional)]
+    pub shared: Option<SharedAccount>,
+    /// The phone's own number in `shared`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[ts(optional, type = "number")]
+    pub driver: Option<DriverId>,
 }
 
 pub struct AccountRevision {
@@ -174,8 +182,9 @@ impl<'a> MemberAccounts<'a> {
     fn read_account_summary(self, driver: DriverId, time: i64) -> Result<MemberAccount> {
         let (owner, currency) =
             (Members::new(self.treasury).get_owner(driver)?, Prices::new(self.treasury).get_currency()?);
+        let payer = Members::new(self.treasury).get_payer(&format!("#{driver}"))?;
         let (member_id, price_minor_per_kwh) =
-            (owner.format_key(), Prices::new(self.treasury).get_tariff_at(time)?.price_minor_per_kwh);
+            (payer.format_key(), Prices::new(self.treasury).get_tariff_at(time)?.price_minor_per_kwh);
         let instructions = BankAccounts::new(self.treasury).get_payment_instructions(&member_id)?;
         let StoredPosition { lots, overdraft, .. } = Positions::new(self.treasury).load_position(Some(driver))?;
         let chargeback_minor = Positions::new(self.treasury).load_receivable_minor(&owner)?;
@@ -185,21 +194,22 @@ impl<'a> MemberAccounts<'a> {
             _ if lots.has_one_price() => lots.compute_price().unwrap_or(0) as f64,
             _ => 1e3 * lots.sum_value_minor() as f64 / lots.sum_energy_wh() as f64,
         };
+        let shared = SharedBalances::new(self.treasury).find_account(&member_id, time)?;
         Ok(MemberAccount {
-            name: owner.name.unwrap_or_default(),
+            name: payer.name.unwrap_or_default(),
             cooperative_name: HostStatements::new(self.treasury).get_organization()?.name,
             currency: currency.code,
             decimal_places: currency.decimal_places,
             price_minor_per_kwh,
             credit_price_minor_per_kwh,
-            uncollected_wh: HeldPayments::new(self.treasury).sum_collectable_wh(driver)?,
+            uncollected_wh: SharedBalances::new(self.treasury).sum_collectable_wh(driver, time)?,
             is_credit_price_uniform: lots.has_one_price(),
             iban: instructions.iban,
             payment_reference: instructions.reference,
+            payments: self.list_member_payments(&member_id, driver)?,
             member_id,
             booked_sessions: Vec::new(),
             credit: BookedCredit { lots, overdraft, rates: self.list_rates()? },
-            payments: self.list_member_payments(driver)?,
             chargeback_minor,
             forgiven_debts: ForgivenDebts::new(self.treasury).list_forgiven_debts(Some(driver), u32::MAX)?,
             credit_in_doubt: self.treasury.query_rows(
@@ -217,6 +227,8 @@ impl<'a> MemberAccounts<'a> {
                 .treasury
                 .query_rows("SELECT *, vat_number AS vatNumber FROM organizations ORDER BY period", [])?,
             sites: Vec::new(),
+            driver: shared.as_ref().map(|_| driver),
+            shared,
         })
     }
 
@@ -250,15 +262,14 @@ impl<'a> MemberAccounts<'a> {
         Ok(start_times.into_iter().map(build_rate).collect())
     }
 
-    fn list_member_payments(self, driver: DriverId) -> Result<Vec<MemberPayment>> {
+    fn list_member_payments(self, member_id: &str, driver: DriverId) -> Result<Vec<MemberPayment>> {
         self.treasury.query_rows(
             &format!("SELECT {INSTANT_SQL} AS time, kind = 'make_good' AS isGift, iif(kind = 'bank', amount_minor, value_minor) AS amountMinor,
                     iif(kind = 'bank', amount_minor - value_minor, 0) AS repaidMinor,
                     coalesce((SELECT amount_wh FROM grants WHERE record = payments.record), amount_wh) AS amountWh,
                     coalesce(void_kind, iif(record IS NULL AND amount_wh > 0, 'uncollected', 'collected')) AS state
-             FROM payments WHERE member_id = (SELECT member_id FROM members WHERE driver = ?1) OR driver = ?1
-             ORDER BY id DESC"),
-            [driver],
+             FROM payments WHERE member_id = ? OR driver = ? ORDER BY id DESC"),
+            (member_id, driver),
         )
     }
 
@@ -296,6 +307,10 @@ import type { BookedCredit, ChargerId, Lots } from "./wallet";
             OwedCredit::decl,
             Seller::decl,
             Site::decl,
+            crate::PhoneState::decl,
+            crate::PhoneRow::decl,
+            crate::PhoneInvitationRow::decl,
+            SharedAccount::decl,
             MemberAccount::decl,
         ];
         let config = ts_rs::Config::new().with_large_int("number");

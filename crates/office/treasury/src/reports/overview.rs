@@ -95,6 +95,7 @@ impl<'a> Overviews<'a> {
     }
 
     pub fn list_open_items(self, member: &str) -> Result<OpenItems> {
+        let drivers = Members::new(self.treasury).list_drivers(member)?;
         let member = Members::new(self.treasury).get_member(member)?;
         let pattern = member.name.as_deref().map(SearchPattern::new);
         let mut transactions = Searcher::new(self.treasury).list_waiting_transactions()?;
@@ -103,8 +104,9 @@ impl<'a> Overviews<'a> {
             named_ids.any(|id| Some(id) == member.member_id.as_deref())
                 || pattern.as_ref().is_some_and(|pattern| pattern.matches(&row.name))
         });
-        let mut held_references = Vec::new();
-        if let Some(driver) = member.driver {
+        let (mut held_references, mut disputes) = (Vec::new(), Vec::new());
+        for driver in drivers {
+            disputes.extend(Disputes::new(self.treasury).list_disputes_of(Some(driver))?);
             let collectable = HeldPayments::new(self.treasury).list_collectable(driver)?;
             let payments = Grants::new(self.treasury).list_uncollected_payments(driver)?.into_iter();
             let held = payments.filter(|payment| collectable.iter().all(|other| other.id != payment.id));
@@ -120,12 +122,7 @@ impl<'a> Overviews<'a> {
                    ORDER BY id DESC";
         let holder = serde_json::to_string(&crate::banking::AccountHolder::Member(member.format_key()))?;
         let refunds = self.treasury.query_rows(sql, (member.format_key(), holder))?;
-        Ok(OpenItems {
-            transactions,
-            held_references,
-            disputes: Disputes::new(self.treasury).list_disputes_of(member.driver)?,
-            refunds,
-        })
+        Ok(OpenItems { transactions, held_references, disputes, refunds })
     }
 
     pub fn get_backlog(self, time: i64) -> Result<Backlog> {
@@ -138,10 +135,15 @@ impl<'a> Overviews<'a> {
              FROM bank_transactions WHERE state IN ('unmatched', 'doubtful')",
                 [],
             )?;
-        let select_members = |condition| {
+        // The duties close removed phones, and return their credit.
+        let select_members = |condition, shared_sql| {
             format!(
-                "SELECT coalesce(member_id, '#' || driver) FROM balances LEFT JOIN credit USING (driver)
-                 LEFT JOIN members USING (driver) WHERE {condition} ORDER BY block_time"
+                "SELECT key FROM (
+                     SELECT coalesce(member_id, '#' || driver) AS key, block_time FROM balances LEFT JOIN credit USING (driver)
+                     LEFT JOIN members USING (driver) WHERE {condition} AND driver NOT IN (SELECT driver FROM phones)
+                     UNION ALL SELECT member_id, max(block_time) FROM phones JOIN balances USING (driver)
+                     GROUP BY member_id HAVING {shared_sql})
+                 ORDER BY block_time"
             )
         };
         let latest_block_time = time - i64::from(DEFAULT_WAITING_DAYS) * DAY_S;
@@ -152,10 +154,21 @@ impl<'a> Overviews<'a> {
             last_import_time,
             open_dispute_count: Disputes::new(self.treasury).count_open_disputes()?,
             period_start_time,
-            closable_members: self
-                .treasury
-                .query_rows(&select_members("NOT is_closed AND block_time <= ?"), [latest_block_time])?,
-            unsettled_members: self.treasury.query_rows(&select_members("is_closed AND written_off_minor > 0"), [])?,
+            closable_members: self.treasury.query_rows(
+                &select_members(
+                    "NOT is_closed AND block_time <= ?1",
+                    "member_id NOT IN closed_members AND count(block_time) = count(*) AND max(block_time) <= ?1",
+                ),
+                [latest_block_time],
+            )?,
+            unsettled_members: self.treasury.query_rows(
+                &select_members(
+                    "is_closed AND written_off_minor > 0",
+                    "member_id IN closed_members AND member_id NOT IN (SELECT member_id FROM balance_settlements)
+                     AND (SELECT sum(amount_minor) FROM balance_entries WHERE member_id = phones.member_id) != 0",
+                ),
+                [],
+            )?,
             is_on_hold,
         })
     }

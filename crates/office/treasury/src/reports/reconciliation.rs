@@ -1,7 +1,5 @@
 //! Checks the books: energy against the ledger, money against energy, and each account against its subledger.
 
-use std::collections::HashMap;
-
 use cowbridge_office::Balance;
 use cowbridge_protocol::DriverId;
 use serde::{Deserialize, Serialize};
@@ -32,7 +30,11 @@ const SUBLEDGERS: [(Account, &str); 16] = [
         Account::Suspense,
         "SELECT -sum(amount_minor) FROM bank_transactions WHERE state = 'unmatched' AND amount_minor > 0",
     ),
-    (Account::UncollectedCredit, "SELECT -sum(value_minor) FROM uncollected_payments"),
+    (
+        Account::UncollectedCredit,
+        "SELECT -(SELECT coalesce(sum(value_minor), 0) FROM uncollected_payments) - coalesce(sum(amount_minor), 0)
+         FROM balance_entries",
+    ),
     (Account::PrepaidCredit, "SELECT -sum(credit_minor) FROM credit"),
     (Account::WrittenOffCredit, "SELECT -sum(written_off_minor) FROM credit"),
     (Account::RefundsOwed, "SELECT -sum(amount_minor) FROM payables WHERE file_id IS NULL AND kind != 'payout'"),
@@ -247,16 +249,21 @@ impl<'a> Reconciler<'a> {
     /// Compares the credit that payments and sessions have left in each open account with the balance of the ledger's
     /// accounts, which is what the wallet computes.
     fn compare_balances(self) -> Result<Option<Discrepancy>> {
-        let sql = "SELECT driver, coalesce(credit_wh - overdraft_wh, 0) + coalesce(missing_wh - made_good_wh, 0)
-                   FROM balances LEFT JOIN credit USING (driver) LEFT JOIN missing_credit USING (driver)";
-        let booked_wh: HashMap<DriverId, i64> = self.treasury.query_rows(sql, [])?.into_iter().collect();
-        let balances = self.treasury.query_rows::<Balance>("SELECT * FROM balances WHERE NOT is_closed", [])?;
-        let pairs =
-            balances.iter().map(|row| (row.driver, booked_wh[&row.driver], row.get_terms().compute_balance_wh()));
-        let mut differences = pairs.filter(|(_, booked_wh, ledger_wh)| booked_wh != ledger_wh);
-        Ok(differences.next().map(|(driver, booked_wh, ledger_wh)| {
-            let driver_count = 1 + differences.count() as u32;
-            Discrepancy::DriverBalance { driver_count, driver, booked_wh, ledger_wh }
+        let sql = "SELECT driver, coalesce(credit_wh - overdraft_wh, 0) + coalesce(missing_wh - made_good_wh, 0),
+                          escrow_wh, in_transit_wh, debt_wh, forgiven_wh
+                   FROM balances LEFT JOIN credit USING (driver) LEFT JOIN missing_credit USING (driver) WHERE NOT is_closed";
+        let mut differences = Vec::new();
+        self.treasury.visit_rows(sql, [], |(driver, booked_wh, escrow_wh, in_transit_wh, debt_wh, forgiven_wh)| {
+            let balance = Balance { escrow_wh, in_transit_wh, debt_wh, forgiven_wh, ..Balance::default() };
+            let ledger_wh = balance.get_terms().compute_balance_wh();
+            differences.extend((booked_wh != ledger_wh).then_some((driver, booked_wh, ledger_wh)));
+            Ok(())
+        })?;
+        Ok(differences.first().map(|&(driver, booked_wh, ledger_wh)| Discrepancy::DriverBalance {
+            driver_count: differences.len() as u32,
+            driver,
+            booked_wh,
+            ledger_wh,
         }))
     }
 

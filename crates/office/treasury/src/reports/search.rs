@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounting::payments::INSTANT_SQL;
 use crate::banking::{BankTransactionRow, BankTransactions};
-use crate::parties::members::MEMBERS_SQL;
 use crate::{MemberRow, Members, PAGE_SIZE, Paged, Prices, Result, Treasury};
 
 const MAX_WORD_COUNT: usize = 16;
@@ -75,30 +74,25 @@ impl<'a> Searcher<'a> {
 
     /// Returns the member whose key is `text`, then those whose name or ID matches it. An empty text matches all.
     pub fn search_members(self, text: &str, page_index: u32) -> Result<Paged<MemberRow>> {
-        let (mut members, pattern) =
-            (Vec::from_iter(Members::new(self.treasury).find_member(text)?), SearchPattern::new(text));
-        let exact_id = members.first().and_then(|member| member.member_id.clone());
-        self.treasury.visit_rows(
-            &format!("{MEMBERS_SQL} ORDER BY length(member_id), member_id"),
-            [],
-            |member: MemberRow| {
-                let searched_text = format!("{} {}", member.name.as_deref().unwrap_or_default(), member.format_key());
-                if member.member_id != exact_id && pattern.matches(&searched_text) {
-                    members.push(member);
-                }
-                Ok(())
-            },
-        )?;
-        if members.is_empty() {
+        let (members, pattern) = (Members::new(self.treasury), SearchPattern::new(text));
+        let mut keys = Vec::from_iter(
+            members.find_member(text)?.map(|_| members.get_payer(text)).transpose()?.map(|it| it.format_key()),
+        );
+        let (exact_key, max_count) = (keys.first().cloned(), crate::count_page_rows(page_index));
+        let sql = "SELECT member_id, name FROM members ORDER BY length(member_id), member_id";
+        self.treasury.visit_rows_while(sql, [], |(member_id, name): (String, String)| {
+            if Some(&member_id) != exact_key.as_ref() && pattern.matches(&format!("{name} {member_id}")) {
+                keys.push(member_id);
+            }
+            Ok(keys.len() < max_count)
+        })?;
+        if keys.is_empty() {
             let member_ids = self.list_member_ids()?;
             let index = cowbridge_bank::ReferenceIndex::new(member_ids.iter().map(String::as_str));
-            members = index
-                .find_members(text)
-                .into_iter()
-                .map(|member_id| Members::new(self.treasury).get_member(member_id))
-                .collect::<Result<_>>()?;
+            keys = index.find_members(text).into_iter().map(String::from).collect();
         }
-        Ok(Paged::select(members, page_index))
+        let Paged { rows: keys, has_more } = Paged::select(keys, page_index);
+        Ok(Paged { rows: keys.iter().map(|key| members.get_member(key)).collect::<Result<_>>()?, has_more })
     }
 
     pub fn list_member_ids(self) -> Result<Vec<String>> {

@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 
+use cowbridge_office::normalize_identifier;
 use cowbridge_protocol::{DriverId, Rate, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::money::scale_rounded;
 use crate::accounting::payments::INSTANT_SQL;
 use crate::accounting::sale_terms::build_rate;
+use crate::phones::statement::add_phones;
 use crate::reports::account_lines::list_account_lines;
 use crate::{
     AccountLine, Currency, ForgivenDebt, ForgivenDebts, HostStatements, MemberRow, Members, Organization, Periods,
-    Prices, Result, Status, Totals, Treasury, TreasuryError,
+    PhoneSummary, Prices, Result, Status, Totals, Treasury, TreasuryError,
 };
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -138,9 +140,17 @@ pub struct Statement {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub account_lines: Vec<AccountLine>,
     pub vat_lines: Vec<VatLine>,
+    /// For a member with a shared balance. All other fields then cover all of their phones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub phones: Vec<PhoneSummary>,
 }
 
 impl Statement {
+    /// Returns `None` unless the member has a shared balance.
+    pub fn find_phone_name(&self, driver: DriverId) -> Option<&str> {
+        self.phones.iter().find(|phone| phone.driver == driver).map(|phone| phone.name.as_str())
+    }
+
     /// Returns the terms of the balance, and any debt.
     pub fn list_terms(&self) -> impl Iterator<Item = (&'static str, i64)> {
         let advances = [("Owed for advances", self.owed_wh), ("Advances forgiven", self.forgiven_wh)];
@@ -159,7 +169,7 @@ pub(crate) const SESSIONS_SQL: &str = "SELECT name AS charger, sequence, driver,
     base_price_minor_per_kwh FROM sessions LEFT JOIN sale_terms USING (charger, sequence)
     JOIN chargers USING (charger) LEFT JOIN tariffs ON id = tariff";
 
-fn sum_vat_lines(sessions: &[SessionRow]) -> Vec<VatLine> {
+pub(crate) fn sum_vat_lines(sessions: &[SessionRow]) -> Vec<VatLine> {
     let mut lines = BTreeMap::new();
     for session in sessions {
         let vat_basis_points = session.vat_basis_points.unwrap_or(0);
@@ -191,6 +201,20 @@ impl<'a> Statements<'a> {
 
     /// With `period`, lists only the payments, grants and sessions that were booked or changed in it.
     pub fn build_statement(self, key: &str, period: Option<u32>) -> Result<Statement> {
+        self.treasury.read_atomically(|| match Members::new(self.treasury).get_member(key)? {
+            MemberRow { phone_count: 1.., .. } => {
+                let mut statement = self.build_account_statement(key, period)?;
+                add_phones(self.treasury, &mut statement).map(|()| statement)
+            }
+            MemberRow { driver: Some(driver), member_id, .. } if member_id != Some(normalize_identifier(key)) => {
+                self.build_account_statement(&format!("#{driver}"), period)
+            }
+            _ => self.build_account_statement(key, period),
+        })
+    }
+
+    /// Covers one row of `statements`: a member with their first phone, or another driver.
+    pub(crate) fn build_account_statement(self, key: &str, period: Option<u32>) -> Result<Statement> {
         self.treasury.read_atomically(|| {
             let (current, first, last) = (Members::new(self.treasury).get_member(key)?, period.unwrap_or(0), Periods::new(self.treasury).resolve_period(period)?);
             let close_time = Periods::new(self.treasury).find_close_time(last)?;
@@ -200,7 +224,7 @@ impl<'a> Statements<'a> {
                      UNION ALL SELECT {columns} FROM {table} WHERE period = ?1 AND member_id = ?3 LIMIT 1"
                 )
             };
-            let (table, columns) = if close_time.is_some() { ("statements", "number, owed_wh") } else { ("open_statements", "NULL, owed_wh") };
+            let (table, columns) = if close_time.is_some() { ("statements", "iif(number > 0, number, NULL), owed_wh") } else { ("open_statements", "NULL, owed_wh") };
             // A member and a driver who were linked after the close keep their separate statements.
             let keys = if key.trim().starts_with('#') { (last, current.driver, &None) } else { (last, None, &current.member_id) };
             let summary_sql = select_summary("*", table);
@@ -235,6 +259,7 @@ impl<'a> Statements<'a> {
                 )?,
                 account_lines: list_account_lines(self.treasury, &member, (first, last))?,
                 vat_lines: sum_vat_lines(&sessions),
+                phones: Vec::new(),
                 sessions,
                 member,
             })
