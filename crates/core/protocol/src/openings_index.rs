@@ -35,9 +35,10 @@ impl OpeningsIndex {
     ) -> Result<Self, DecodeError> {
         let (ledger_key, mut hasher) = (ledger_key.clone(), blake3::Hasher::new_keyed(&ledger_key.0));
         let mut index = Self { ledger_key, openings_hash, member_count: 0, offsets: Vec::new(), digests: Vec::new() };
-        let mut unindexed = Vec::new();
+        let (mut unindexed, mut offset) = (Vec::new(), 0);
         for mut chunk in chunks {
-            index.apply_keystream(hasher.count() as usize, &mut chunk);
+            index.apply_keystream(offset, &mut chunk);
+            offset += chunk.len();
             hasher.update(&chunk);
             unindexed.extend(chunk);
             let byte_count = index.push_groups(&unindexed);

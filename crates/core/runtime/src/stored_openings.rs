@@ -31,7 +31,8 @@ impl StoredOpenings {
     pub fn open_network(path: &Path, identity: &Identity) -> Result<Network<Self>, RuntimeError> {
         let (file, payload) = FrameReader::open(path, GenesisFile::KIND, GenesisFile::VERSION)?.locate_payload()?;
         let read_bytes = |start: u64, max_bytes: u64| {
-            let mut bytes = vec![0; max_bytes.min(payload.end.saturating_sub(start)) as usize];
+            let byte_count = usize::try_from(max_bytes.min(payload.end.saturating_sub(start)));
+            let mut bytes = vec![0; byte_count.expect("the length of a frame has 32 bits")];
             file.read_exact_at(&mut bytes, start).map(|()| bytes).map_err(RuntimeError::from_io(path))
         };
         let reject = |error: DecodeError| report_corruption(path, payload.start, &error);

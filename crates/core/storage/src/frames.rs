@@ -63,7 +63,8 @@ pub fn check_frame(mut input: impl BufRead) -> io::Result<Result<u32, FrameError
         (0, computed) if computed == stored => Ok(length),
         (0, computed) => Err(FrameError::Checksum { stored, computed }),
         (missing_bytes, _) => {
-            Err(FrameError::Truncated { required_bytes, available_bytes: (required_bytes - missing_bytes) as usize })
+            let available_bytes = usize::try_from(required_bytes - missing_bytes).unwrap_or(usize::MAX);
+            Err(FrameError::Truncated { required_bytes, available_bytes })
         }
     })
 }

@@ -78,7 +78,8 @@ impl DistantRegions {
     pub fn extend_roster(&self, chargers: &mut Vec<ChargerInfo>) {
         for valley in &self.valleys {
             for origin in &valley.origins {
-                let info = ChargerInfo { valley: valley.name.clone(), ..Founding::describe_charger(origin.log) };
+                let (valley, daily_sessions) = (valley.name.clone(), origin.daily_sessions as f32);
+                let info = ChargerInfo { valley, daily_sessions, ..Founding::describe_charger(origin.log) };
                 chargers.resize(origin.log.to_index() + 1, info);
             }
         }

@@ -124,7 +124,7 @@ impl Offer<'_> {
         let mut sent_starts = vec![u32::MAX; inventory.logs.len()];
         sender.limit_bytes(budget_bytes, |sender| {
             for pieces in &groups {
-                next_cursor = next_cursor.or(self.send_pieces(sender, pieces, &mut sent_starts));
+                next_cursor = next_cursor.or(self.send_pieces(sender, pieces, (phone, salt), &mut sent_starts));
                 statements.send_until(sender, sender.allot_bytes(policy.statements));
             }
             statements.send_budgeted(sender);
@@ -208,12 +208,20 @@ impl Offer<'_> {
 
     /// Records the start of each piece that went whole in `sent_starts`, which is indexed by log. Returns the length at
     /// which a piece of the own log was cut.
-    fn send_pieces(&self, sender: &mut Sender, pieces: &[Piece], sent_starts: &mut [u32]) -> Option<u32> {
+    fn send_pieces(
+        &self,
+        sender: &mut Sender,
+        pieces: &[Piece],
+        (phone, salt): (&Summary, &Salt),
+        sent_starts: &mut [u32],
+    ) -> Option<u32> {
         let mut own_length = None;
         for piece in self.prefetch_pieces(pieces) {
             let is_own = Some(piece.log) == self.replica.get_own_log();
             let max_bytes = if is_own { usize::MAX } else { LIMITS.log.scale_bytes(sender.get_window_bytes()) };
-            let length = self.send_entries(sender, piece, max_bytes);
+            let has_room = sender.count_remaining_bytes() > SIZES.segment_header_bytes;
+            let has_start_hash = piece.has_start_hash || has_room && self.leaves_assumed_tip(piece, phone, salt);
+            let length = self.send_entries(sender, &Piece { has_start_hash, ..piece.clone() }, max_bytes);
             if length >= piece.entries.end {
                 sent_starts[piece.log] = piece.entries.start;
             } else if is_own {
@@ -221,6 +229,14 @@ impl Offer<'_> {
             }
         }
         own_length
+    }
+
+    /// Returns whether `piece` is of a distant log and starts at the phone's tip, which lies on another branch.
+    fn leaves_assumed_tip(&self, piece: &Piece, phone: &Summary, salt: &Salt) -> bool {
+        let (position, chain) = (phone.get_log(piece.log), self.replica.get_log(piece.log).get_chain());
+        !self.replica.has_totals(piece.log)
+            && position.end == piece.entries.start
+            && chain.compute_hash(position.end).is_some_and(|it| salt.compute_fingerprint(&it) != position.fingerprint)
     }
 
     /// Returns `pieces` unchanged, and prefetches what [`Self::send_entries`] reads of them in memory.
@@ -248,7 +264,7 @@ impl Offer<'_> {
         let describe_log = |id: ChargerId| {
             let (log, position, authorization_floor) = (replica.get_log(id), phone.get_log(id), floors.find_floor(id));
             let (chain, tip) = (log.get_chain(), find_tip(position));
-            // A distant log has dropped its hashes. The chargers near it find its forks.
+            // A distant log has dropped its hashes. `send_pieces` compares only the tips that it continues.
             let is_assumed = !replica.has_totals(id)
                 && (chain.get_run_start()..chain.get_end()).contains(&tip)
                 && !self.evidence.is_convicted(id);

@@ -211,6 +211,21 @@ fn request_for_secondary_statements_makes_a_charger_apply_no_valley_beyond_the_n
 }
 
 #[test]
+fn download_of_a_distant_log_exposes_a_fork_at_the_shorter_tip_of_the_phone() {
+    let mut cooperative = create_isolated_cooperative();
+    let mut branches = [(); 2].map(|()| Branch::new(&FOUNDING, ORIGIN));
+    branches[0].append_filler(3, 0);
+    branches[1].append_filler(10, 1);
+    get_node(&mut cooperative, ChargerId(0)).receive_segments(&branches[0].encode()).unwrap();
+    force_distant(&mut cooperative, DISTANT);
+    deliver_entries(&mut cooperative, DISTANT, &branches[1]);
+    for charger in [ChargerId(0), DISTANT, DISTANT] {
+        cooperative.send_courier(charger);
+    }
+    assert!(cooperative.machines[DISTANT].get_node().get_evidence().contains_key(&ORIGIN));
+}
+
+#[test]
 fn receipt_from_a_log_without_totals_convicts_nobody() {
     let mut cooperative = create_isolated_cooperative();
     force_distant(&mut cooperative, DISTANT);
