@@ -31,3 +31,7 @@ The replay took 1,627 s and 417,000 CPU seconds, so it used half of the 520 core
 | Reading the ledgers | 1,625 | 6% | 1% | 1% | 1% | 2% | 89% |
 
 **A wrong guess.** Two hosts were saturated while the others idled, and we blamed the placement. They had 1.01 times the mean number of contacts, and lost a fifth of their time to other tenants.
+
+## `tenfold`
+
+**Question.** With summaries by valley, certificates for distant valleys and the smaller charger, how long does finality take at 18,000 chargers, near and far? What do a charger's memory and CPU time come to, and what breaks? Only proxies of 40 valleys have run. One machine cannot answer it: the chargers and phones need an estimated 4.5 TB, which 160 hosts of 32 GB just hold.
