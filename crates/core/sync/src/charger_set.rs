@@ -16,6 +16,10 @@ impl ChargerSet {
         self.0.iter().all(|&byte| byte == 0)
     }
 
+    pub(crate) fn list_chargers(&self) -> impl Iterator<Item = ChargerId> {
+        ChargerId::range(0..self.count_bits() as u32).filter(|&charger| self.contains(charger))
+    }
+
     pub(crate) fn count_bits(&self) -> usize {
         self.0.len() * 8
     }

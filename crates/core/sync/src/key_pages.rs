@@ -4,14 +4,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cowbridge_protocol::codec::require_range;
+use cowbridge_protocol::codec::{encode, require_range};
 use cowbridge_protocol::{
     ChargerId, DecodeError, Directory, KeyId, KeyPage, MAX_CHARGER_COUNT, MAX_KEY_PAGE_LENGTH, Record, SealedKey,
     Signable, Signature, Signed, VerifyError,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ChargerSet, Message, Salt, Sender};
+use crate::{ChargerSet, DIGEST_WIRE_VERSION, Link, LogSet, Message, Salt, Sender};
 
 pub const MAX_KEY_POSITION_COUNT: usize = 8;
 /// About 22 kB, so that a cut loses little.
@@ -35,6 +35,29 @@ impl KeyPosition {
             require_range(set.count_bits() <= MAX_CHARGER_COUNT, "recipient_bit_count", set.count_bits())?;
         }
         Ok(positions)
+    }
+
+    /// Returns the shorter message for `positions`. A charger that never selects a key stays its recipient for good, and its
+    /// index alone would set the size of the bitmaps.
+    pub fn encode_positions(positions: Vec<Self>, link: &Link) -> Message {
+        let list_sets =
+            |it: &Self| (it.id, it.offered.list_chargers().collect(), it.requested.list_chargers().collect());
+        let is_supported = link.get_wire_version() >= Some(DIGEST_WIRE_VERSION);
+        let sparse = is_supported.then(|| Vec::from_iter(positions.iter().map(list_sets)));
+        let sparse = sparse.filter(|sparse| encode(sparse).len() < encode(&positions).len());
+        sparse.map_or(Message::KeyPositions(positions), Message::SparseKeyPositions)
+    }
+
+    /// Takes the contents of [`Message::SparseKeyPositions`].
+    pub fn decode_sparse(positions: &[(KeyId, LogSet, LogSet)]) -> Result<Vec<Self>, DecodeError> {
+        require_range(positions.len() <= MAX_KEY_POSITION_COUNT, "key_position_count", positions.len())?;
+        let convert_set = |set: &LogSet| set.list_logs().iter().copied().collect();
+        let convert_position = |(id, offered, requested): &(KeyId, LogSet, LogSet)| Self {
+            id: *id,
+            offered: convert_set(offered),
+            requested: convert_set(requested),
+        };
+        Ok(positions.iter().map(convert_position).collect())
     }
 }
 
@@ -170,6 +193,37 @@ impl KeyPageCache {
                 let pages = pages.iter().copied().cloned().collect();
                 sender.send_message(&Message::KeyDelivery(KeyDelivery { record, pages }));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DEFAULT_WINDOW_BYTES, WireVersions};
+
+    #[test]
+    fn few_recipients_of_a_large_roster_take_few_bytes_from_wire_version_4_on() {
+        for (newest, step, max_bytes, is_sparse) in
+            [(4, 1_000, 64, true), (4, 2, 2_300, false), (3, 1_000, 2_300, false)]
+        {
+            let versions = WireVersions { newest, ..WireVersions::SUPPORTED };
+            let mut phone = Link::initiate_with(versions.into(), &[0; _], DEFAULT_WINDOW_BYTES).unwrap();
+            let mut link = Link::respond(&[0; _], DEFAULT_WINDOW_BYTES).unwrap();
+            link.push(&phone.take_output()).unwrap();
+            let recipients = Vec::from_iter(ChargerId::range(0..18_000).step_by(step));
+            let (id, offered) = (KeyId(Default::default()), recipients.iter().copied().collect());
+            let message = KeyPosition::encode_positions(
+                vec![KeyPosition { id, offered, requested: ChargerSet::default() }],
+                &link,
+            );
+            assert!(encode(&message).len() <= max_bytes, "newest={newest}, step={step}: {}", encode(&message).len());
+            let positions = match message {
+                Message::SparseKeyPositions(sparse) if is_sparse => KeyPosition::decode_sparse(&sparse).unwrap(),
+                Message::KeyPositions(positions) if !is_sparse => positions,
+                message => panic!("newest={newest}, step={step}: {message:?}"),
+            };
+            assert!(positions[0].offered.list_chargers().eq(recipients) && positions[0].requested.is_empty());
         }
     }
 }

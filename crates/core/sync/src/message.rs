@@ -131,6 +131,8 @@ pub enum Message {
     MeterValueQuery(Option<crate::MeterValueId>),
     /// Its answer, unless that would be empty.
     MeterValues(Vec<crate::MeterValue>),
+    /// From a charger, in place of longer `KeyPositions`: per key, the recipients that it offers and requests.
+    SparseKeyPositions(Vec<(cowbridge_protocol::KeyId, crate::LogSet, crate::LogSet)>),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -190,6 +192,7 @@ impl Message {
             | Self::DigestReport(_)
             | Self::SummaryScope(_)
             | Self::KeyPositions(_)
+            | Self::SparseKeyPositions(_)
             | Self::FollowedValleys(_)
             | Self::Shortfall(_)
             | Self::TransientShortfall(_)

@@ -210,6 +210,15 @@ impl Summary {
         self
     }
 
+    /// For a phone that answers this summary: returns `describe_log` of each log whose position crosses the link, indexed by log.
+    pub fn map_listed_logs(&self, describe_log: impl Fn((ChargerId, &LogPosition)) -> LogPosition) -> Vec<LogPosition> {
+        let Some(listing) = &self.listing else { return ChargerId::enumerate(&self.logs).map(describe_log).collect() };
+        let listed_logs = listing.logs.list_logs();
+        let mut positions = vec![LogPosition::default(); listed_logs.last().map_or(0, |log| log.to_index() + 1)];
+        listed_logs.iter().for_each(|&log| positions[log] = describe_log((log, &self.logs[log])));
+        positions
+    }
+
     /// Returns the positions that cross the link.
     fn select_logs(&self, listing: Option<&Listing>) -> Cow<'_, [LogPosition]> {
         let select_listed = |listing: &Listing| listing.logs.list_logs().iter().map(|&log| self.get_log(log)).collect();

@@ -136,6 +136,7 @@ impl PhoneGossip {
         match (self.phase, message) {
             (Phase::Summary, Message::ReceiptStatuses(statuses)) => self.handle_statuses(phone, &statuses)?,
             (Phase::Summary, Message::KeyPositions(keys)) => self.peer_keys = KeyPosition::check_limits(keys)?,
+            (Phase::Summary, Message::SparseKeyPositions(keys)) => self.peer_keys = KeyPosition::decode_sparse(&keys)?,
             (Phase::Summary, Message::CheckpointPositions(positions)) => self.peer_checkpoints = Some(positions),
             (Phase::Summary, Message::FollowedValleys(logs)) => self.peer_followed_logs = Some(logs),
             (Phase::Summary, Message::Shortfall(shortfall)) => self.peer_shortfall = shortfall.check_limits()?,

@@ -297,7 +297,7 @@ impl Relay {
             };
             LogPosition { start, end, fingerprint, authorized_end, ..LogPosition::default() }
         };
-        let logs = ChargerId::enumerate(&summary.logs).map(describe_log).collect();
+        let logs = summary.map_listed_logs(describe_log);
         let missing_heads =
             Vec::from_iter(self.requested_heads.iter().map(|requested| self.trace_requested_head(requested).1));
         let mut is_missing = missing_heads.iter().map(Option::is_some);

@@ -264,7 +264,7 @@ impl Contact {
                 Sender::new(&mut self.link, 0).send_evidence(&mut self.unsent_evidence, budget_bytes);
                 let keys = node.summarize_keys();
                 if !keys.is_empty() {
-                    self.link.send(&Message::KeyPositions(keys))?;
+                    self.link.send(&KeyPosition::encode_positions(keys, &self.link))?;
                 }
                 if let Some(shortfall) = node.gossip.select_shortfall(&self.salt, time) {
                     // It must not take the bytes of a short window.

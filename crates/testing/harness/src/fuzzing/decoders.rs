@@ -105,6 +105,10 @@ pub fn fuzz_message(bytes: &[u8]) {
                 let positions = KeyPosition::check_limits(positions).unwrap_or_default();
                 KeyPageCache::default().list_requests(&positions, founding.get_directory());
             }
+            Ok(Message::SparseKeyPositions(positions)) => {
+                let positions = KeyPosition::decode_sparse(&positions).unwrap_or_default();
+                KeyPageCache::default().list_requests(&positions, founding.get_directory());
+            }
             Ok(Message::CheckpointPositions(positions)) => {
                 positions.iter().flat_map(|position| &position.held).for_each(|held| _ = held.list_signers())
             }
