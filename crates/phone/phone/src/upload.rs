@@ -372,8 +372,9 @@ impl Relay {
         };
         // A recovering charger sells again once it has its own log.
         let own_log = lagging.and_then(|visit| visit.charger);
+        let is_offered = |&log: &ChargerId| Some(log) != own_log && summary.get_log(log).end > 0;
         let (mut needs, mut history) = (Vec::new(), Vec::new());
-        for log in own_log.into_iter().chain(logs.clone().filter(|&log| Some(log) != own_log)) {
+        for log in own_log.into_iter().chain(logs.clone().filter(is_offered)) {
             match find_need(log).or_else(|| find_gap(log)) {
                 Some(need) => needs.push(need),
                 None => history.extend(find_history(log)),

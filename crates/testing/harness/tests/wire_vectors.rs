@@ -339,7 +339,7 @@ fn add_tariff_vectors(vectors: &mut Vectors) {
 
 /// For a salt of 16 times the byte 5. The phone holds 300 entries of log 0, and the charger nothing.
 fn add_digest_vectors(vectors: &mut Vectors, directory: &Directory) {
-    use cowbridge_sync::{SummaryScope, ValleyDigests};
+    use cowbridge_sync::{LogSet, SummaryScope, ValleyDigests};
 
     let (valleys, salt) = (directory.get_valleys(), Salt([5; 16]));
     let [charger, phone] = [0, 300].map(|end| {
@@ -347,10 +347,12 @@ fn add_digest_vectors(vectors: &mut Vectors, directory: &Directory) {
         ValleyDigests::new(valleys, &salt, get_log, &[], &[])
     });
     let (report, _) = phone.compare_groups(&charger.digest_groups(true), valleys).unwrap();
-    let logs = [0, 1, 2, 70].map(ChargerId).into_iter().collect();
+    let logs = LogSet::from_iter([0, 1, 2, 70].map(ChargerId));
     vectors.add_message("digest request", Message::DigestRequest);
     vectors.add_message("group digests of 300 entries of log 0", Message::GroupDigests(phone.digest_groups(true)));
     vectors.add_message("digest report of the same, to an empty charger", Message::DigestReport(report.into()));
+    let keys = vec![(KeyId(Default::default()), logs.clone(), Default::default())];
+    vectors.add_message("sparse key positions", Message::SparseKeyPositions(keys));
     let scope = SummaryScope { log_count: 71, logs, ..SummaryScope::default() };
     vectors.add_message("summary scope", Message::SummaryScope(scope.into()));
 }

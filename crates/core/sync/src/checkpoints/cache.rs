@@ -26,6 +26,8 @@ const MAX_UNKNOWN_LOG_COUNT: usize = 256;
 pub struct ValleyCheckpoints {
     /// It has its hashes.
     certificate: Option<Certificate>,
+    /// That of `certificate`. Every contact reads it for every valley, and computing it reads every head.
+    rank: Option<CheckpointRank>,
     /// In ascending order of round. Each outranks `certificate`.
     proposals: Vec<Certificate>,
     pub transfers: HeldTransfers,
@@ -46,7 +48,7 @@ impl ValleyCheckpoints {
     }
 
     pub fn get_rank(&self) -> CheckpointRank {
-        self.certificate.as_ref().map(|held| held.get_checkpoint().compute_rank()).unwrap_or_default()
+        self.rank.unwrap_or_default()
     }
 
     /// See [`CheckpointPosition::transfer_lag`](super::CheckpointPosition::transfer_lag).
@@ -82,7 +84,7 @@ impl ValleyCheckpoints {
             certificate.get_checkpoint().round.min(current_round).saturating_sub(MAX_PROPOSAL_AGE_ROUNDS);
         self.proposals
             .retain(|held| held.get_checkpoint().compute_rank() > rank && held.get_checkpoint().round >= oldest_round);
-        self.certificate = Some(certificate);
+        (self.certificate, self.rank) = (Some(certificate), Some(rank));
     }
 
     /// Replaces the held copy of the checkpoint of `proposal`. Without one, it adds a proposal that outranks the certificate.
@@ -126,6 +128,7 @@ impl CheckpointCache {
     pub fn get_valley(&self, valley: ValleyIndex) -> &ValleyCheckpoints {
         static EMPTY: ValleyCheckpoints = ValleyCheckpoints {
             certificate: None,
+            rank: None,
             proposals: Vec::new(),
             transfers: HeldTransfers::EMPTY,
             arrival_index: 0,

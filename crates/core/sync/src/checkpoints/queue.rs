@@ -126,7 +126,13 @@ impl QueuedValley {
         salt: &Salt,
     ) -> Self {
         let proposals = held.list_proposals().iter().map(|proposal| (proposal, false));
-        let items = held.get_certificate().map(|certificate| (certificate, true)).into_iter().chain(proposals);
+        let may_lack_certificate = !position.held.is_empty() || position.rank < Some(held.get_rank());
+        let items = held
+            .get_certificate()
+            .filter(|_| may_lack_certificate)
+            .map(|certificate| (certificate, true))
+            .into_iter()
+            .chain(proposals);
         let select_list = || {
             let (list, rank, peer_rank) = (held.transfers.get_list()?, held.get_rank(), position.rank?);
             let is_lacking = peer_rank < rank || (peer_rank == rank && position.transfer_lag != Some(0));

@@ -59,6 +59,9 @@ impl HeldTransfers {
     /// Returns by how many entries the list is behind `checkpoint`, or `None` if the party needs all items.
     pub(super) fn count_lag_entries(&self, checkpoint: &Arc<Checkpoint>) -> Option<u64> {
         let list = self.list.as_ref().filter(|_| !self.needs_all_items)?;
+        if Arc::ptr_eq(list.get_checkpoint(), checkpoint) {
+            return Some(self.lacks_list(checkpoint).into());
+        }
         let [own_count, count] = [list.get_checkpoint(), checkpoint].map(|it| it.compute_rank().entry_count);
         Some(count.saturating_sub(own_count).max(self.lacks_list(checkpoint).into()))
     }
