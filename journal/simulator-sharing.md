@@ -146,3 +146,26 @@ The separate gains are shares of two profiles of all of `medium` 1, on a loaded 
 
 **Not built,** with their shares of the first profile: memoizing entry transitions (12%; states differ by their verified links, so a memo must still read and write a variant), digests (1.3%), decrypted records (1.6%) and the second
 X25519 agreement (1.2%), and hashing a wallet's chains in lanes (1.9%). All of them together would not reach half. Fat LTO and profile-guided optimization were not measured.
+
+## A fourth look, at `full-roaming`
+
+**Nothing was changed, and half of release 0.4.0's CPU time and memory is missed.** `full-roaming --seed 21 --days 2 --drain-days 1`, with a window in proportion to the roster, the sets of `slices plan` and `--allowance-days 3`. Three alternating runs on an idle 32-core AMD EPYC:
+
+| Chargers | Release 0.4.0: CPU, s | Peak, MiB | 4f347b46: CPU, s | Peak, MiB |
+| --- | --- | --- | --- | --- |
+| 300 | 251, 256, 255 | 2,089, 2,038, 2,062 | 258, 244, 263 | 2,165, 2,173, 2,171 |
+| 900 | 1,799, 1,871, 1,676 | 9,623, 9,596, 9,606 | 1,931, 1,747, 1,729 | 10,153, 10,166, 10,179 |
+
+Three times the chargers take seven times the time, and 4.7 times the memory. The profile at 900 is as flat as before: `memmove` 5.8%, the allocator about 7%, and no function of the product above 3.4%.
+The live heap at 300, on seed 1 late on the second day, is 1,314 MB by jemalloc's sampling profiler. It is flat too:
+
+| Structure | MB | What could be done |
+| --- | --- | --- |
+| Files on simulated disks, mostly journals and snapshots of chargers with a fault | 223 | Six of the fourteen kinds of charger faults never read them back. We expect under 10%; it changes their compaction steps, so it needs a comparison of records |
+| Members of the committees | 150 | Share equal tables of lengths |
+| Accounts and debts | 115 | Debts are not shared at all |
+| Signed statements, shared already | 98 | |
+| Phones' statement slots | 73 | Sparse slots |
+| Chargers' tables of logs | 63 | |
+
+Sampling page faults instead of the heap failed: over half of them were in the links' buffers, which the allocator purges and faults in again.
