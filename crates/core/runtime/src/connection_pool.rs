@@ -18,13 +18,18 @@ const EVICTION_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// Returns when the client last sent data, or else connected.
 #[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "nix panics on a shorter value than requested, which QEMU's user mode returns")]
 fn find_last_input_time(stream: &TcpStream) -> Option<Instant> {
-    use nix::{getsockopt_impl, sockopt_impl};
+    use std::os::fd::AsRawFd;
 
     // The length of `tcp_info` depends on the kernel, so this reads it only up to that field.
     const INDEX: usize = std::mem::offset_of!(libc::tcp_info, tcpi_last_data_recv) / size_of::<u32>();
-    sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u32; INDEX + 1]);
-    let silence_ms = nix::sys::socket::getsockopt(stream, TcpInfo).ok()?[INDEX];
+    let mut words = [0_u32; INDEX + 1];
+    let (buffer, mut length) = (words.as_mut_ptr().cast(), size_of_val(&words) as libc::socklen_t);
+    // SAFETY: `buffer` has `length` writable bytes, and every bit pattern is a valid `u32`.
+    let result =
+        unsafe { libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, buffer, &mut length) };
+    let silence_ms = (result == 0 && length as usize == size_of_val(&words)).then_some(words[INDEX])?;
     Instant::now().checked_sub(Duration::from_millis(silence_ms.into()))
 }
 
