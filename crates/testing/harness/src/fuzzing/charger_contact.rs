@@ -85,6 +85,9 @@ impl Run {
             let numbers = generate_list(input, 4, |input| Ok(generate_number(input)?.into()))?;
             messages.insert(1, Message::KnownTariffs(numbers));
         }
+        if input.ratio(1, 8)? {
+            _ = phone.exchange(charger, &[super::sale_values::generate_voucher_requests(input)?]);
+        }
         let Some(Message::Offer(offer)) = phone.exchange(charger, &messages).unwrap_or_default().pop() else {
             return Ok(());
         };
@@ -102,7 +105,9 @@ impl Run {
         let (opening, link) = (is_opening.then(sign_opening), channel.compute_link(&key, position));
         let payment = Message::Payment(Payment { amount_wh, opening, channel_number: number, position, link });
         let query = Message::AccountQuery(super::account_values::generate_query(input)?.into());
-        _ = phone.exchange(charger, &[payment, Message::Orders(generate_orders(input)?), query]);
+        let (orders, meter_query) =
+            (Message::Orders(generate_orders(input)?), Message::MeterValueQuery(input.arbitrary()?));
+        _ = phone.exchange(charger, &[payment, orders, meter_query, query]);
         Ok(())
     }
 

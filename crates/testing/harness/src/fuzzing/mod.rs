@@ -9,6 +9,7 @@ mod digest_values;
 mod key_values;
 mod phone_contact;
 mod release_contact;
+mod sale_values;
 mod values;
 
 pub use charger_contact::fuzz_charger_contact;

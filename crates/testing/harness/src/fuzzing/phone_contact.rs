@@ -15,6 +15,7 @@ use cowbridge_sync::{
 use super::adversary::{Adversary, HONEST_CHARGERS};
 use super::checkpoint_values::{generate_followed_valleys, generate_snapshot_requests};
 use super::digest_values::{generate_group_digests, generate_summary_scope};
+use super::sale_values::{generate_meter_values, generate_voucher_results};
 use super::values::{generate_list, generate_number};
 use crate::{Founding, ScriptedCharger, derive_key};
 
@@ -114,6 +115,10 @@ impl Run {
         };
         let (offered_channel, step_count) = (offer.channel, count_steps(requested_wh));
         let quote = if input.ratio(1, 4)? { Some(Self::generate_quote(input)?) } else { None };
+        // In a flight of their own: after an error, the phone would take the offer from its buffer during the gossip.
+        if input.ratio(1, 8)? {
+            _ = charger.exchange(&mut self.phone, &[generate_voucher_results(input)?]);
+        }
         let messages = Vec::from_iter(quote.into_iter().chain([Message::Offer(offer)]));
         let result = charger.exchange(&mut self.phone, &messages);
         if matches!(result, Err(ContactError::WindowExhausted(_))) {
@@ -169,7 +174,9 @@ impl Run {
         })?;
         let summary = self.adversary.generate_summary(input, None)?;
         let report = super::account_values::generate_report(input)?;
+        let meter_values = generate_meter_values(input)?;
         let answer_request = |request: &Message| match request {
+            Message::MeterValueQuery(_) => Some(meter_values.clone()),
             Message::Orders(_) => Some(Message::OrderResults(results.clone())),
             Message::AccountQuery(_) => Some(Message::AccountReport(report.clone().into())),
             _ => None,
