@@ -5,7 +5,7 @@ use std::ops::Range;
 use cowbridge_fba::{EchoRule, PlanId, QuorumSet};
 use cowbridge_harness::{Branch, Founding, Machine, ScriptedPhone, run_contact};
 use cowbridge_phone::{Phone, PlugIn};
-use cowbridge_protocol::{ChargerId, ChargerInfo, DriverId, SegmentWriter};
+use cowbridge_protocol::{ChargerId, ChargerInfo, DriverId, Proof, SegmentWriter};
 use cowbridge_storage::{Disk, MemoryDisk};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
 
@@ -197,4 +197,24 @@ fn valleys_that_a_short_window_skips_arrive_in_later_contacts() {
     network.run_tours(30, WINDOW_BYTES);
     let lagging = Vec::from_iter(logs.into_iter().filter(|&log| network.get_held_length(1, log) != 20));
     assert_eq!(lagging, []);
+}
+
+/// An open bug. Remove `should_panic` together with it.
+#[test]
+#[should_panic(expected = "an empty contact does not list the convicted chargers")]
+fn bytes_of_an_empty_contact_do_not_grow_with_the_convictions() {
+    let [control, byte_count] = [100, 900].map(|convicted_count| {
+        let mut network = Network::new(1_800, OBSERVERS);
+        for log in network.list_other_logs().into_iter().rev().take(convicted_count) {
+            let [first, second] = [0, 1].map(|variant| network.build_branch(log, 1, variant));
+            let proof = Proof::from_segments(first.get_tip_at(1), second.get_tip_at(1)).unwrap();
+            network.machines[0].charger.get_node_mut().receive_proof(log, &proof).unwrap();
+        }
+        (0..4).map(|_| network.run_relay_contact(0, DEFAULT_WINDOW_BYTES)).last().unwrap()
+    });
+    assert!(control <= MAX_EMPTY_CONTACT_BYTES, "control={control}");
+    assert!(
+        byte_count <= MAX_EMPTY_CONTACT_BYTES,
+        "an empty contact does not list the convicted chargers: byte_count={byte_count}"
+    );
 }
