@@ -14,7 +14,7 @@ use cowbridge_protocol::{DecodeError, DriverId, Genesis, OpeningMember, Openings
 use crate::files::{build_own_directory, report_corruption};
 use crate::{FrameReader, GenesisFile, PortableFile, RuntimeError};
 
-/// The file is read in pieces of this size, because 400,000 members take 90 MB.
+/// The file is read in pieces of this size, because 400,000 members take up to 170 MB.
 const CHUNK_BYTES: u64 = 64 * 1_024;
 
 /// Reads a founding member from the genesis file each time. In memory they would take 330 bytes each.
