@@ -23,7 +23,8 @@ fn build_run_with_advance(repaid_wh: i64) -> (Scenario, RunRecord) {
 
 #[test]
 fn passes_every_check_and_reports_what_is_outstanding() {
-    let (scenario, record) = build_run_with_advance(500);
+    let (scenario, mut record) = build_run_with_advance(500);
+    add_redeemed_voucher(&mut record);
     let report = Report::new(&scenario, &record, &build_quorum_sets());
     assert!(report.verdicts.checks.iter().all(|verdict| verdict.status == Status::Passed), "{}", report.verdicts);
     let figures = report.allowances.unwrap();

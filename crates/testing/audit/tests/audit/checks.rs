@@ -18,7 +18,8 @@ pub fn assert_violation(check_name: &str, expected_text: &str, corrupt: impl FnO
 
 #[test]
 fn passes_and_exercises_every_check_on_a_correct_record() {
-    let (scenario, record) = build_run();
+    let (scenario, mut record) = build_run();
+    add_redeemed_voucher(&mut record);
     let verdicts = check_record(&scenario, &record);
     // The fixture has no advance; `allowances.rs` adds one.
     let is_as_expected =

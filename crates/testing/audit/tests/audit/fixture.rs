@@ -179,3 +179,9 @@ pub fn edit_receipt(record: &mut RunRecord, index: usize) -> &mut Receipt {
         outcome => panic!("plug-in {index} has outcome={outcome:?}"),
     }
 }
+
+/// Driver 0 redeems a voucher without energy in the last entry of the first charger, so no balance changes.
+pub fn add_redeemed_voucher(record: &mut RunRecord) {
+    record.grants.push(Grant { time: 41 * HOUR_S, driver: 0, amount_wh: 0, kind: GrantKind::Voucher });
+    record.ledger.push(build_row(ChargerId(0), 2, 3, "redeem_voucher", 0, 0));
+}
