@@ -59,6 +59,28 @@ def test_guest_and_member_redeem_vouchers_and_the_books_balance(cooperative: Coo
     assert first["code"] not in audit_log
 
 
+def test_clerk_blocks_the_lost_phone_of_a_guest_and_moves_its_credit(cooperative: Cooperative) -> None:
+    cooperative.enable_app()
+    order = ["vouchers", "issue", "C0", "--seller=Inn", "--count=1", "--value=10", "--output=codes.csv"]
+    batch = cooperative.run_office(*order)["batch"]
+    cooperative.start_all()
+    cooperative.run_command("phone", "-d", "lost", "init", "office/roster")
+    redeem_voucher(cooperative, "lost", read_vouchers(cooperative.directory / "codes.csv")[0]["url"])
+    cooperative.plug_in("lost", "C0", "--kwh=10")
+    cooperative.spread_updates()
+
+    guest = cooperative.run_office("vouchers", "list", batch)[0]["redeemer"]
+    assert cooperative.run_office("statement", guest)["closing"]["credit_minor"] == 600
+    assert cooperative.run_office("block", guest)["credit_wh"] == 15_000
+    cooperative.create_phone("new")
+    cooperative.answer_request("new", "replace-phone", guest)
+    assert cooperative.plug_in("new", "C0", "--kwh=5")["receipt"]["paid_wh"] == 5_000
+    lost_plug_in = ["phone", "-d", "lost", "plug-in", cooperative.addresses["C0"], "--kwh=1"]
+    cooperative.run_command(*lost_plug_in, is_failure_expected=True)
+    cooperative.spread_updates()
+    assert cooperative.get_terms_wh(guest) == [25_000, 15_000, 10_000, 0, 0]
+
+
 def test_console_issues_prints_blocks_and_settles_a_batch(cooperative: Cooperative, page: Page) -> None:
     cooperative.enable_app()
     log_in(page, cooperative.start_all(), path="vouchers")
