@@ -45,7 +45,7 @@ def test_guest_and_member_redeem_vouchers_and_the_books_balance(cooperative: Coo
 
     cooperative.spread_updates()
     assert cooperative.get_terms_wh() == [75_000, 0, 75_000, 0, 0]
-    assert "Voucher redeemed" in cooperative.run_command("office", "statement", "M1")
+    assert "voucher redeemed" in cooperative.run_command("office", "statement", "M1")
     assert len(cooperative.run_office("vouchers", "block", batch, "--numbers=3")) == 1
     cooperative.spread_updates()
     assert "blocked by the office" in redeem_voucher(cooperative, "guest", third["url"], is_failure_expected=True)
