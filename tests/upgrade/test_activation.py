@@ -69,3 +69,32 @@ def test_activation_waits_for_old_chargers_and_not_for_old_phones(
     finally:
         for name in list(cooperative.processes):
             cooperative.stop_process(name)
+
+
+def test_old_phone_is_refused_above_the_base_price_and_served_below(
+    old_executable: str, cowbridge_executable: str, cooperative: Cooperative
+) -> None:
+    def run_old_phone(*arguments: str, is_failure_expected: bool = False) -> str:
+        cooperative.executable = old_executable
+        try:
+            return cooperative.run_command("phone", "-d", "old", *arguments, is_failure_expected=is_failure_expected)
+        finally:
+            cooperative.executable = cowbridge_executable
+
+    cooperative.start_all()
+    cooperative.import_payments()
+    run_old_phone("init", "office/roster")
+    run_old_phone("top-up", "request", "--kwh=1", "--charger=C0", "--output=old.request")
+    cooperative.run_office("collect", "--member=M1", "old.request", "--output=old.answer")
+    run_old_phone("top-up", "apply", "old.answer")
+    for price_minor, expected_text in [(20, "Paid 2 kWh"), (60, "out of service")]:
+        prices = [f"--price-minor-per-kwh={price_minor}", "--payout-minor-per-kwh=10"]
+        cooperative.run_office("tariff", "set", "village", *prices)
+        cooperative.run_office("tariff", "assign", "village", "C0")
+        for name in ["office", "C0"]:
+            cooperative.plug_in("courier", name)
+        output = run_old_phone("plug-in", cooperative.addresses["C0"], "--kwh=2", is_failure_expected=price_minor > 40)
+        assert expected_text in output
+    cooperative.spread_updates()
+    [session] = cooperative.run_office("statement", "M1")["sessions"]
+    assert (session["energy_wh"], session["cost_minor"]) == (4_000, 80)

@@ -2,7 +2,9 @@
 
 use cowbridge_harness::{Cooperative, Exchange, OPENING_WH, ScriptedCharger, run_contact, run_prepared_contact};
 use cowbridge_node::RateReader;
-use cowbridge_office::{ConnectorTariffs, PriceBasis, TariffChange, TariffDrafts, TariffSigner};
+use cowbridge_office::{
+    AllowanceIssuer, Balances, ConnectorTariffs, PriceBasis, TariffChange, TariffDrafts, TariffSigner,
+};
 use cowbridge_phone::{BackupFile, Outcome, PhoneContact, PlugIn, PortableFile, PriceLimit};
 use cowbridge_protocol::{
     BLOCK_LENGTH, ChargerId, DriverId, NamedTariff, Operation, Rate, RateId, Receipt, TariffPrices, TariffVersion,
@@ -269,6 +271,56 @@ fn whole_escrow_buys_the_energy_of_its_rate() {
     charger.close_session(terms.sequence, limit_wh + 150, cooperative.time).unwrap();
     assert_eq!(buy_energy(&mut cooperative, 100, 0).0, Err(Refusal::NoEscrow));
     cooperative.converge();
+}
+
+#[test]
+fn advance_is_limited_in_credit_and_buys_the_energy_of_its_rate() {
+    let mut cooperative = create_cooperative();
+    let (caps_wh, time) = ([(CHARGER, 30_000)].into(), cooperative.time);
+    AllowanceIssuer::new(&mut cooperative.office).sign_allowances(&caps_wh, 10_000, time).unwrap();
+    inform_charger(&mut cooperative);
+    cooperative.converge();
+    let plug_in = cooperative.plan_plug_in(100_000);
+    let outcome = run_purchase(&mut cooperative, plug_in, |contact| contact.limit_price(PriceLimit::MinorPerKwh(60)));
+    let terms = outcome.sale.unwrap().unwrap().terms;
+    assert_eq!((terms.paid_wh, terms.advanced_wh), (OPENING_WH + 10_000, 10_000));
+    let charger = &mut cooperative.machines[CHARGER].charger;
+    assert_eq!(charger.list_open_sessions().next().unwrap().get_limit_wh(), 40_000);
+    charger.close_session(terms.sequence, 36_000, cooperative.time).unwrap();
+    cooperative.converge();
+    cooperative.send_courier_to_office();
+    let rows = AllowanceIssuer::new(&mut cooperative.office).list_allowance_balances().unwrap();
+    assert_eq!(rows.iter().map(|row| row.outstanding_wh).sum::<u32>(), 4_000);
+    let balances = Balances::new(&mut cooperative.office).list_balances().unwrap();
+    assert_eq!((balances[0].spent_wh, balances[0].debt_wh, balances[0].is_balanced()), (50_000, 4_000, true));
+}
+
+#[test]
+fn guest_learns_the_tariff_from_the_charger_and_pays_it_with_a_voucher() {
+    let mut cooperative = create_cooperative();
+    let ticket = cooperative.issue_vouchers(CHARGER, 1).remove(0);
+    inform_charger(&mut cooperative);
+    let guest = cooperative.add_phone();
+    cooperative.phones[guest].add_voucher(ticket).unwrap();
+    assert_eq!(cooperative.buy_energy(guest, CHARGER, 4_000), Err(Refusal::PriceExceeded));
+    assert_eq!(cooperative.buy_energy(guest, CHARGER, 4_000).unwrap().terms.paid_wh, 6_000);
+}
+
+#[test]
+fn later_copy_of_the_office_sets_the_price_and_earlier_sessions_keep_theirs() {
+    let mut cooperative = create_cooperative();
+    inform_phone(&mut cooperative);
+    let first_sequence = cooperative.buy_energy(DRIVER, CHARGER, 2_000).unwrap().terms.sequence;
+    cooperative.restore_office();
+    cooperative.replace_courier();
+    set_tariff(&mut cooperative, "fast", [50, 30]);
+    assign_tariff(&mut cooperative, "fast", 0);
+    inform_charger(&mut cooperative);
+    let terms = cooperative.buy_energy(DRIVER, CHARGER, 2_000).unwrap().terms;
+    assert_eq!(terms.paid_wh, 2_500);
+    cooperative.converge();
+    let rates = [first_sequence, terms.sequence].map(|sequence| read_logged_rate(&cooperative, ChargerId(0), sequence));
+    assert_eq!(rates, [build_rate(60), build_rate(50)]);
 }
 
 #[test]
