@@ -39,7 +39,7 @@ test("an invited phone shares a payment within its limit, and is blocked alone",
   await van.stopSession();
   await van.openRoute("/phones");
   await van.expectText("This phone has a monthly limit");
-  await expect(van.page.getByLabel("Phones", { exact: true })).toContainText(/Van 2This phone.*20\.00 of .*20\.00/);
+  await expect(van.page.getByLabel("Phones", { exact: true })).toContainText(/Van 2 This phone.*20\.00 of .*20\.00/);
 
   await cooperative.runOffice("phones", "remove", `${MEMBER_ID}/Van 2`);
   await van.restartApp();

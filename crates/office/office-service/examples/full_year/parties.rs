@@ -5,8 +5,8 @@ use cowbridge_node::Node;
 use cowbridge_protocol::{ChargerId, Claim, LogClaims, RESERVE, SecretKey, SectionDraft, Statement, StatementDraft};
 
 const VALIDATOR_COUNT: u32 = 4;
-/// The claims on this many logs fit into one statement.
-const STATEMENT_LOG_COUNT: usize = 4_096;
+/// The claims on this many valleys fit into one statement, which must cover each of its valleys entirely.
+const STATEMENT_VALLEY_COUNT: usize = 90;
 
 /// Returns the ID of the charger at `index`. The roster's row `RESERVE` is vacant.
 pub fn get_charger_id(index: u32) -> ChargerId {
@@ -26,15 +26,18 @@ pub fn build_quorum_set() -> QuorumSet {
 pub fn accept_claims(node: &mut Node, claims: &[Option<Claim>], time: i64) -> anyhow::Result<()> {
     let (directory, quorum_set) = (node.get_replica().get_directory().clone(), build_quorum_set());
     let counter = directory.get_roster().count_minutes(time);
-    let logs = Vec::from_iter(directory.list_chargers().map(|(log, _)| log));
-    let describe_log = |&log: &ChargerId| {
+    let chargers = Vec::from_iter(directory.list_chargers());
+    let valleys = Vec::from_iter(chargers.chunk_by(|left, right| left.1.valley == right.1.valley));
+    let describe_log = |&(log, _): &(ChargerId, _)| {
         let claim = claims[log.to_index()];
         LogClaims { log, claims: [claim, claim, None, None], ..LogClaims::default() }
     };
-    for (counter, logs) in (counter..).zip(logs.chunks(STATEMENT_LOG_COUNT)) {
+    for (counter, valleys) in (counter..).zip(valleys.chunks(STATEMENT_VALLEY_COUNT)) {
         for signer in ChargerId::range(0..VALIDATOR_COUNT) {
-            let sections =
-                vec![SectionDraft { quorum_set: &quorum_set, logs: logs.iter().map(describe_log).collect() }];
+            let sections = vec![SectionDraft {
+                quorum_set: &quorum_set,
+                logs: valleys.concat().iter().map(describe_log).collect(),
+            }];
             let draft = StatementDraft { signer, counter, sections, ..StatementDraft::default() };
             node.receive_statement(
                 Statement::sign(&directory, &derive_key("charger", signer.0), &draft).as_bytes(),
