@@ -77,7 +77,18 @@ valleys, with a threshold of 11. A run takes six to nine CPU minutes.
 | Following all | 91.7 / 147 | 2.9; 8.6; 19.8 |
 | Following the nearest 90 logs, without their weight | 101 / 151 | 5.6; 6.8; 19.3 |
 
-Both pass `check`, which includes the office's ledger.
+Both pass `check`, which includes the office's ledger. Seed 2, following 90 logs with the final rules, takes 99.6 / 161 h against a limit of 59.6 / 91.1, and **fails `equal_ledgers`.** The office is
+complete. One charger is still catching up on a remote valley after seven days of drain, and three lack the certificate of one log's last two entries, which end in a transfer.
+
+Ledgers that are not large hardly change. The second build also has the digests of valleys.
+
+| Seed 2 | Before | After |
+| --- | --- | --- |
+| `medium --chargers 100 --days 4 --drain-days 5 --window-bytes 111000` | 41.7 / 61.3 | 41.8 / 61.5 |
+| `low-traffic --chargers 100 --low-traffic-share 0.07 --days 8 --drain-days 5 --window-bytes 120000`, with `--allowance-days 3` | 43.1 / 142 | 43.1 / 142 |
+
+**The model is too optimistic for `triple`.** On real processes, seed 62 took 1.18 / 1.22 times the limit before these changes, and the model says 1.01 / 1.10. There a session has 2.6 B of
+records, three times the budget above, and records took 14% of the downloads.
 
 **What failed.** The first sets had a threshold of 12, which has no echo rule and so no short certificates. Every valley stayed followed, and the comparison was void.
 
@@ -85,6 +96,7 @@ Both pass `check`, which includes the office's ledger.
 
 **The office takes no certificates,** and its monitor replaces validators that it does not hear. So distant statements cannot stop. Busy chargers request them with the interest of a relay, and
 phones carry a sixteenth of a download. A third of the chargers relaying each would save 16 MB per charger, but take an estimated two days per valley crossed.
+A statement that repeats its claims travels only every third day. That gain was not measured.
 
 The cache kept 2 MB of relayed statements, and a phone counts all as relayed once a second has passed. The 1,069 or more validators of `triple` need about 4 MB, so the bound now follows the roster.
 
