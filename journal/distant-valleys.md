@@ -78,7 +78,7 @@ valleys, with a threshold of 11. A run takes six to nine CPU minutes.
 | Following the nearest 90 logs, without their weight | 101 / 151 | 5.6; 6.8; 19.3 |
 
 Both pass `check`, which includes the office's ledger. Seed 2, following 90 logs with the final rules, takes 99.6 / 161 h against a limit of 59.6 / 91.1, and **fails `equal_ledgers`.** The office is
-complete. One charger is still catching up on a remote valley after seven days of drain, and three lack the certificate of one log's last two entries, which end in a transfer.
+complete. One charger is still catching up on a remote valley after seven days of drain, and three lack the certificate of one log's last two entries, which end in a transfer. Following all, it takes 91.5 / 145 h and passes.
 
 Ledgers that are not large hardly change. The second build also has the digests of valleys.
 
