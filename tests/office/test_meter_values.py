@@ -8,16 +8,16 @@ from xml.etree import ElementTree
 
 import pytest
 from cooperative import STATION_PASSWORD, Cooperative
-from station import Station, Version
+from station import Payload, Station, Transaction, Version
 
 pytest_plugins = ["office_fixtures"]
 
 
-def run_openssl(*arguments, data=b""):
+def run_openssl(*arguments: str | Path, data: bytes = b"") -> bytes:
     return subprocess.run(["openssl", *map(str, arguments)], input=data, capture_output=True, check=True).stdout
 
 
-def sign_reading(key_path, reason, register_wh):
+def sign_reading(key_path: Path, reason: str, register_wh: int) -> Payload:
     reading = {"TM": "2027-01-10T10:00:00,000+0100 S", "TX": reason, "RV": register_wh, "RU": "Wh", "ST": "G"}
     payload = json.dumps({"FV": "1.0", "GI": "Zähler <1> & Co", "RD": [reading]}, ensure_ascii=False)
     signature = run_openssl("dgst", "-sha256", "-sign", key_path, data=payload.encode())
@@ -28,29 +28,32 @@ def sign_reading(key_path, reason, register_wh):
     return fields | {"signingMethod": "", "encodingMethod": "OCMF"}
 
 
-def list_verified_readings(path: Path):
+def list_verified_readings(path: Path) -> list[tuple[int, str, int]]:
     """Checks each signature of the export at `path` with the key beside it."""
     readings = []
     for value in ElementTree.parse(path).getroot():
-        _, payload, signature = value.findtext("signedData").split("|")
+        _, payload, signature = value.findtext("signedData", "").split("|")
         key_path, signature_path = path.with_suffix(".der"), path.with_suffix(".sig")
-        key_path.write_bytes(bytes.fromhex(value.findtext("publicKey")))
+        key_path.write_bytes(bytes.fromhex(value.findtext("publicKey", "")))
         signature_path.write_bytes(bytes.fromhex(json.loads(signature)["SD"]))
         run_openssl("dgst", "-sha256", "-verify", key_path, "-signature", signature_path, data=payload.encode())
-        readings.append((int(value.get("transactionId")), value.get("context"), json.loads(payload)["RD"][0]["RV"]))
+        register_wh = json.loads(payload)["RD"][0]["RV"]
+        readings.append((int(value.attrib["transactionId"]), value.attrib["context"], register_wh))
     return readings
 
 
-def connect_station(cooperative, version):
+def connect_station(cooperative: Cooperative, version: Version) -> Station:
     address = cooperative.wait_for_event("C0", "listening for stations")["address"]
     station = Station(f"ws://{address}/ocpp/north", version, STATION_PASSWORD)
     station.connect()
     return station
 
 
-def send_signed_value(station, transaction, is_end, register_wh, signed):
+def send_signed_value(
+    station: Station, transaction: Transaction, is_end: bool, register_wh: int, signed: Payload
+) -> None:
     if station.version == "2.0.1":
-        sample = {"value": register_wh, "signedMeterValue": signed}
+        sample: Payload = {"value": register_wh, "signedMeterValue": signed}
     else:
         sample = {"value": json.dumps(signed), "format": "SignedData"}
     meter_values = [{"timestamp": station.get_timestamp(), "sampledValue": [sample]}]
