@@ -49,6 +49,8 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [A format that can grow](format-growth.md)
 - [Changing the ledger key](ledger-key.md)
 - [Values and payees in office records](record-values.md)
+- [Digests of valleys](valley-digests.md)
+- [Distant valleys](distant-valleys.md)
 
 ## Credit
 
@@ -63,6 +65,8 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [Credit moves only when and where the driver expects it](credit-moves-as-expected.md)
 - [Credit for a driver who goes online](online-credit.md)
 - [Unavailable chargers](outages.md)
+- [Tariffs](tariffs.md)
+- [Vouchers](vouchers.md)
 
 ## The charger
 
@@ -86,6 +90,10 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [Encrypting the snapshot](snapshot-encryption.md)
 - [Doubt about a station ends the session, at the cooperative's cost](station-doubt.md)
 - [A station's message is reduced while it arrives](large-station-messages.md)
+- [A charger at 18,000 chargers](charger-memory-at-size.md)
+- [Running on ARM boards](arm-boards.md)
+- [How a connector's fault reaches the office](fault-reports.md)
+- [Signed meter values](signed-meter-values.md)
 
 ## The office
 
@@ -111,6 +119,8 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [No timeout decides a restore](restore-without-timeouts.md)
 - [Encrypted backups that no command changes](encrypted-backups.md)
 - [The mirror holds the booked ledger](ledger-in-the-mirror.md)
+- [Several phones per member](several-phones.md)
+- [The office with 400,000 members](office-at-size.md)
 
 ## The app
 
@@ -140,6 +150,8 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [What broke at full size](scale.md)
 - [The large runs of release 0.3.0](release-runs.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [The cluster and its check at 18,000 chargers](cluster-at-ten-times-the-size.md)
+- [Runs at three and ten times the size](ten-times-the-size.md)
 
 ## Bugs
 
