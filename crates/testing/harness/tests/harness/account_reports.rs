@@ -331,7 +331,10 @@ fn false_report_causes_no_order_and_the_next_honest_one_corrects_it() {
         phone.plan_stop(ChargerId(3), 10_000, Some(plug_in.time + 12 * DAY_S), plug_in.time).unwrap();
         let (mut charger, _) = ScriptedCharger::connect(cooperative.founding, ChargerId(3), phone, plug_in).unwrap();
         let answers = charger.exchange(phone, &[Message::Offer(Offer::default())]).unwrap();
-        assert!(matches!(answers[..], [Message::AccountQuery(_), Message::Begin { .. }]), "{answers:?}");
+        assert!(
+            matches!(answers[..], [Message::MeterValueQuery(_), Message::AccountQuery(_), Message::Begin { .. }]),
+            "{answers:?}"
+        );
         charger.exchange(phone, &[Message::AccountReport(report.clone().into())]).unwrap();
         assert_eq!(phone.get_balance(plug_in.time).debts, [Credit { charger: ChargerId(3), amount_wh: 1_000_000 }]);
         phone.cancel_plan(ChargerId(3)).unwrap();

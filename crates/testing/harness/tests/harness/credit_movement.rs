@@ -53,7 +53,10 @@ fn refused_payment_leaves_the_credit_for_a_second_attempt() {
     let (mut charger, _) = ScriptedCharger::connect(cooperative.founding, HOME, phone, plug_in).unwrap();
     charger.exchange(phone, &[Message::Offer(Offer { escrow_wh: OPENING_WH, ..Offer::default() })]).unwrap();
     let answers = charger.exchange(phone, &[Message::Refusal(Refusal::ConnectorUnavailable)]).unwrap();
-    assert!(matches!(answers[..], [Message::AccountQuery(_), Message::Begin { .. }]), "{answers:?}");
+    assert!(
+        matches!(answers[..], [Message::MeterValueQuery(_), Message::AccountQuery(_), Message::Begin { .. }]),
+        "{answers:?}"
+    );
     assert_eq!(sum_in_transit_wh(&cooperative, DESTINATION), 0);
 }
 
