@@ -89,7 +89,7 @@ No conflicting entries were final, no honest charger was convicted, no honest dr
 
 | Finding | Consequence |
 | --- | --- |
-| 92% of the chargers applied all of their 57 nearest valleys, instead of 7 | By our reading, the liars request everybody's statements, and a charger that publishes must apply what it covers. Such a request needs a bound. The other 8% had as much memory, so this is not what costs the 188 MB |
+| 92% of the chargers applied all of their 57 nearest valleys, instead of 7 | By our reading, the liars request everybody's statements, and a charger that publishes must apply what it covers. Such a request needs a bound. The other 8% had as much memory, but were busier, so we do not know its share of the 188 MB |
 | Distant valleys are a day behind the near ones | A model says that following all is faster in the same window, for about 600 MB. Cheaper following would gain more than smaller certificates |
 | Records take 15% of a download, and 4% of them are new to a charger | They need a real partition by valley |
 | The office had applied half as much as the first charger | It should take certificates |
