@@ -1,5 +1,6 @@
 //! A batch's codes as a file: a self-contained page to print, or CSV for a print shop.
 
+use cowbridge_messages::Translator;
 use cowbridge_office_service::vouchers::{PrintedVoucher, VoucherSheet};
 use cowbridge_tables::TableWriter;
 use cowbridge_treasury::format_decimal;
@@ -7,7 +8,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use qrcode::render::svg;
 use qrcode::{EcLevel, QrCode};
 
-use crate::format::{format_kwh, format_money};
+use crate::translation::{format_kwh, format_money, render_translations};
 
 /// A link with a full page needs about 70 modules, which are 0.6 mm each at this size.
 const STYLE: &str = "@page { margin: 10mm; } body { margin: 0; font: 10pt sans-serif; }
@@ -15,31 +16,45 @@ const STYLE: &str = "@page { margin: 10mm; } body { margin: 0; font: 10pt sans-s
     svg { width: 48mm; height: 48mm; flex: none; } h1 { margin: 0; font-size: 14pt; } p { margin: 1.5mm 0; }
     .code { font: bold 15pt monospace; }";
 
-fn render_voucher(sheet: &VoucherSheet, voucher: &PrintedVoucher) -> anyhow::Result<Markup> {
+fn render_voucher(
+    sheet: &VoucherSheet,
+    voucher: &PrintedVoucher,
+    translators: &[Translator],
+) -> anyhow::Result<Markup> {
     let image = QrCode::with_error_correction_level(&voucher.url, EcLevel::L)?.render::<svg::Color>().build();
+    let render_value = |translator: &Translator| {
+        let value = format_money(translator, voucher.value_minor, Some(&sheet.currency));
+        let energy = format_kwh(translator, voucher.amount_wh);
+        let (before, after) = translator.split_message("sheet-credit", &[("energy", &energy)], "charger");
+        html! {
+            h1 { (translator.format_message("sheet-value", &[("value", &value)])) }
+            p { (before) b { (voucher.charger) } (after) }
+        }
+    };
+    let render_steps = |translator: &Translator| html! { p { (translator.format_message("sheet-steps", &[("url", &sheet.app_url)])) } };
+    let (before, after) =
+        translators[0].split_message("sheet-serial", &[("cooperative", &sheet.cooperative_name)], "serial");
     Ok(html! {
         article {
             (PreEscaped(image))
             div {
-                h1 { "Charging voucher, " (format_money(voucher.value_minor, Some(&sheet.currency))) }
-                p { (format_kwh(voucher.amount_wh)) " of credit at the charger " b { (voucher.charger) } }
+                (render_translations(translators, render_value))
                 p.code { (voucher.code) }
-                p {
-                    "Open " (sheet.app_url) " once with internet. Scan or type this code, and connect at the charger. "
-                    "The rest stays on your phone, and does not expire. Keep the code covered: it works once, for whoever has it."
-                }
-                p { (sheet.cooperative_name) " No. " span.serial { (voucher.serial) } }
+                (render_translations(translators, render_steps))
+                p { (before) span.serial { (voucher.serial) } (after) }
             }
         }
     })
 }
 
-pub fn render_voucher_sheet(sheet: &VoucherSheet) -> anyhow::Result<Vec<u8>> {
+/// `translators` must not be empty.
+pub fn render_voucher_sheet(sheet: &VoucherSheet, translators: &[Translator]) -> anyhow::Result<Vec<u8>> {
+    let title = translators[0].format_message("sheet-title", &[("batch", &sheet.batch)]);
     let page = html! {
         (DOCTYPE)
-        html lang="en" {
-            head { meta charset="utf-8"; title { "Vouchers " (sheet.batch) } style { (PreEscaped(STYLE)) } }
-            body { @for voucher in &sheet.vouchers { (render_voucher(sheet, voucher)?) } }
+        html lang=(translators[0].get_tag()) {
+            head { meta charset="utf-8"; title { (title) } style { (PreEscaped(STYLE)) } }
+            body { @for voucher in &sheet.vouchers { (render_voucher(sheet, voucher, translators)?) } }
         }
     };
     Ok(page.into_string().into_bytes())

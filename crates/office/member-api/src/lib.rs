@@ -8,6 +8,7 @@ mod connections;
 mod contact;
 mod error;
 mod key_rotation;
+mod languages;
 mod listener;
 mod phones;
 mod reserve;

@@ -28,6 +28,7 @@ use crate::connections::Connection;
 use crate::contact::{ContactLimits, serve_contact};
 use crate::error::ApiError;
 use crate::key_rotation::serve_key_rotation;
+use crate::languages::{LanguageCache, serve_languages};
 use crate::phones::serve_phone_invitation;
 use crate::reserve::serve_reserve;
 use crate::revision::RevisionTokens;
@@ -69,6 +70,7 @@ pub(crate) struct Api {
     pub revisions: RevisionTokens,
     pub contact_limits: ContactLimits,
     pub backlog: Backlog,
+    pub languages: LanguageCache,
     read_permits: Arc<Semaphore>,
     write_permits: Arc<Semaphore>,
     limiter: DefaultKeyedRateLimiter<ClientNetwork>,
@@ -77,7 +79,10 @@ pub(crate) struct Api {
 impl Api {
     pub fn new(service: Arc<OfficeService>, config: AppConfig) -> anyhow::Result<Self> {
         let network = RosterFile::read(&service.get_directory().get_roster_path())?.roster.compute_network_id();
+        let languages = LanguageCache::default();
+        languages.refresh_answer(service.get_directory());
         Ok(Self {
+            languages,
             service,
             config,
             authenticator: Authenticator::new(network),
@@ -128,6 +133,7 @@ pub(crate) fn build_router(api: Arc<Api>) -> Router {
         .route("/api/v1/reserve", post(serve_reserve))
         .route("/api/v1/trips", post(serve_trip_needs))
         .route("/api/v1/cooperative", get(async |State(api): State<Arc<Api>>| Json(api.describe_cooperative())))
+        .route("/api/v1/languages", get(serve_languages).layer(CompressionLayer::new()))
         .route("/api/v1/contact", get(serve_contact))
         .fallback_service(ServeDir::new(&api.config.app_directory).precompressed_gzip())
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

@@ -61,7 +61,8 @@ impl Action {
             | Self::ReplacePhone(_)
             | Self::RevokeInvitation(_)
             | Self::RevokePhoneInvitation(_)
-            | Self::SeparateTransactions(_) => Role::Desk,
+            | Self::SeparateTransactions(_)
+            | Self::SetLanguage(_) => Role::Desk,
             _ if self.is_read_only() => Role::Viewer,
             _ => Role::Treasurer,
         })

@@ -153,7 +153,7 @@ impl BackUp {
         let secrets = Secrets {
             identity: identity.clone(),
             unissued_keys: context.directory.read_unissued_keys(&context.books.office)?,
-            tls_files: context.directory.read_tls_files(),
+            app_files: [context.directory.read_tls_files(), context.directory.read_language_files()].concat(),
         };
         let key = secrets.encrypt_secrets(self.passphrase)?;
         write_atomically(&target.join(KEY_FILE), |output| output.write_all(&key))?;

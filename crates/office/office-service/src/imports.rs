@@ -1,5 +1,6 @@
 //! CSV imports. A file is imported entirely or not at all.
 
+use std::cell::LazyCell;
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -10,6 +11,7 @@ use cowbridge_treasury::banking::ListFile;
 use cowbridge_treasury::{CsvImporter, ImportSummary, PaymentImporter, SaleTermIndex, Tenures};
 use serde::{Deserialize, Serialize};
 
+use crate::languages::parse_setting;
 use crate::{Bookkeeper, Command, Context};
 
 /// A year of payments of 40,000 members takes about 100 MB.
@@ -56,7 +58,15 @@ impl Command for ImportMembers {
     const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<ImportSummary> {
-        Ok(CsvImporter::new(&context.books.treasury).import_members(&self.0.name, &self.0.bytes)?)
+        // A file without languages is imported also while a message file is invalid.
+        let catalog = LazyCell::new(|| context.directory.read_catalog());
+        let parse_language = |text: &str| match &*catalog {
+            Ok(catalog) => parse_setting(catalog, text).map_err(|error| error.to_string()),
+            Err(error) => Err(format!("cannot be checked: {error:#}")),
+        };
+        Ok(CsvImporter::new(&context.books.treasury)
+            .with_languages(&parse_language)
+            .import_members(&self.0.name, &self.0.bytes)?)
     }
 }
 

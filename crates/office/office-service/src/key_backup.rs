@@ -117,15 +117,15 @@ fn open_buffered(path: &Path) -> io::Result<BufReader<File>> {
 pub(crate) struct Secrets {
     pub identity: Identity,
     pub unissued_keys: Vec<UnissuedKey>,
-    /// The app's certificate and key, with paths relative to the office's directory.
-    pub tls_files: Vec<(PathBuf, Vec<u8>)>,
+    /// The app's certificate, key and message files, with paths relative to the office's directory.
+    pub app_files: Vec<(PathBuf, Vec<u8>)>,
 }
 
 impl Secrets {
     pub fn encrypt_secrets(&self, passphrase: Option<String>) -> anyhow::Result<Vec<u8>> {
         let work_factor = if passphrase.is_some() { CHOSEN_WORK_FACTOR } else { DERIVED_WORK_FACTOR };
         let recipient = create_recipient(passphrase.unwrap_or_else(|| derive_passphrase(&self.identity)), work_factor);
-        Ok(age::encrypt(&recipient, &encode(&(&self.identity, &self.unissued_keys, &self.tls_files)))?)
+        Ok(age::encrypt(&recipient, &encode(&(&self.identity, &self.unissued_keys, &self.app_files)))?)
     }
 
     pub fn decrypt_secrets(bytes: &[u8], passphrase: &str) -> anyhow::Result<Self> {
@@ -136,7 +136,7 @@ impl Secrets {
         Ok(Self {
             identity: reader.read_value()?,
             unissued_keys: if reader.is_empty() { Vec::new() } else { reader.read_value()? },
-            tls_files: if reader.is_empty() { Vec::new() } else { reader.read_value()? },
+            app_files: if reader.is_empty() { Vec::new() } else { reader.read_value()? },
         })
     }
 }

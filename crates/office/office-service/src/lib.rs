@@ -44,6 +44,7 @@ pub mod imports;
 pub mod inspection;
 pub mod invitations;
 pub mod key_backup;
+pub mod languages;
 pub mod lookup;
 pub mod member_account;
 mod mirror;

@@ -239,6 +239,9 @@ define_actions! {
 
     Command key_backup::GetPassphrase,
 
+    Query languages::ListLanguages,
+    Command languages::SetLanguage,
+
     Query lookup::BuildStatements,
     Query lookup::FindSession,
     Query lookup::GetBacklog,

@@ -105,9 +105,9 @@ pub fn restore_office(directory: &OfficeDirectory, request: &Restore) -> anyhow:
         return Err(failures.into_iter().next().map_or(anyhow!("no backup is given"), |(_, error)| error));
     }
     originals.sort_by_key(|original| Reverse(original.manifest.time));
-    let (Secrets { identity, unissued_keys, tls_files }, has_identity) =
+    let (Secrets { identity, unissued_keys, app_files }, has_identity) =
         match locked_disk.as_ref().map(|disk| load_identity(disk)) {
-            Some(Ok(identity)) => (Secrets { identity, unissued_keys: Vec::new(), tls_files: Vec::new() }, true),
+            Some(Ok(identity)) => (Secrets { identity, unissued_keys: Vec::new(), app_files: Vec::new() }, true),
             _ => (decrypt_secrets(&originals, request.passphrase.as_deref())?, false),
         };
     for Original { path, manifest, .. } in &originals {
@@ -144,7 +144,7 @@ pub fn restore_office(directory: &OfficeDirectory, request: &Restore) -> anyhow:
     let replaced_directory = tempfile::Builder::new().prefix("replaced-").tempdir_in(target)?.keep();
     let ledger_time = files.restore_ledger(&replaced_directory)?;
     files.restore_settings(&replaced_directory)?;
-    for (file, bytes) in tls_files.iter().filter(|(file, _)| is_descendant(file) && !target.join(file).exists()) {
+    for (file, bytes) in app_files.iter().filter(|(file, _)| is_descendant(file) && !target.join(file).exists()) {
         target.join(file).parent().map(fs::create_dir_all).transpose()?;
         write_atomically(&target.join(file), |output| output.write_all(bytes))?;
     }

@@ -57,6 +57,7 @@ pub use index::session_index::{Postings, SessionIndex};
 pub use parties::audit_log::{AuditLog, AuditRecord};
 pub use parties::import::{CsvImporter, ImportSummary};
 pub use parties::invitations::{InvitationRow, Invitations};
+pub use parties::languages::Languages;
 pub use parties::members::{MemberRow, Members};
 pub use parties::phone_links::PhoneLinks;
 pub use parties::retirement::{DueRetirement, Retirements};

@@ -15,7 +15,7 @@ use cowbridge_runtime::installation::{
     INSTALLATION_EXTENSION, InstallationFile, InstallationRequest, REQUEST_EXTENSION, list_files,
 };
 
-use super::labels::write_labels;
+use super::labels::{LabelLanguages, write_labels};
 
 /// Tells a script that the machine is no charger yet. 1 is an error, and 2 a wrong argument.
 const AWAITING_OFFICE_EXIT_CODE: u8 = 3;
@@ -45,6 +45,8 @@ pub struct Arguments {
     /// Set up no access point, and listen for phones on this address
     #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["country", "wifi_interface", "wifi_channel"])]
     listen: Option<SocketAddr>,
+    #[command(flatten)]
+    languages: LabelLanguages,
     /// Install below this directory, and start nothing. For tests
     #[arg(long, value_name = "DIR", default_value = "/")]
     root: PathBuf,
@@ -82,6 +84,7 @@ impl Arguments {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (directory, access_point) = (&arguments.directory, arguments.build_access_point());
     ensure!(directory.is_dir(), "{} is no directory; pass the one that the stick is mounted on", directory.display());
+    let translators = arguments.languages.build_translators()?;
     let system = System::new(&arguments.root)?;
     let installer = system.create_installer();
     access_point.iter().try_for_each(|access_point| system.check_access_point(access_point))?;
@@ -109,7 +112,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Some(app_url) => {
             let stem = name.replace(|character: char| !character.is_alphanumeric(), "-");
             let path = directory.join(format!("labels-{stem}.html"));
-            write_labels(&config, &name, &app_url, &path).context("the charger is installed, but has no labels")?;
+            write_labels(&config, &name, &app_url, &path, &translators)
+                .context("the charger is installed, but has no labels")?;
             report_public_file("Print its labels", &path);
         }
         None => println!("The office serves no app yet. Once it does, write the labels with `charger labels`."),

@@ -14,6 +14,7 @@ mod fleet;
 mod import;
 mod init;
 mod invitation;
+mod languages;
 mod late_sales;
 mod machine;
 mod money;
@@ -78,6 +79,9 @@ enum Command {
     /// List, invite, limit or remove the phones of a member who has several
     #[command(subcommand)]
     Phones(phones::Command),
+    /// List, check or set the languages of statements, voucher sheets and the app
+    #[command(subcommand)]
+    Languages(languages::Command),
     #[command(flatten)]
     Prices(prices::Command),
     #[command(flatten)]
@@ -183,6 +187,7 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
         Command::Import(command) => import::run_command(client, command)?,
         Command::Account(command) => account::run_command(client, command)?,
         Command::Invitation(command) => invitation::run_command(client, command)?,
+        Command::Languages(command) => languages::run_command(client, command)?,
         Command::Phones(command) => phones::run_command(client, command)?,
         Command::Prices(command) => prices::run_command(client, command)?,
         Command::Money(command) => money::run_command(client, command)?,

@@ -407,9 +407,10 @@ fn export_cdrs(client: &Client, arguments: CdrArguments) -> anyhow::Result<Outpu
 
 fn write_printable_statements(client: &Client, period: u32, path: &Path) -> anyhow::Result<usize> {
     let (spinner, tracker) = (super::start_spinner("writing statements"), ProgressTracker::default());
+    let catalog = client.office.directory.read_catalog()?;
     let write_archive = || {
         write_output_file(path, |file| {
-            write_statement_archive(&client.office, &Actor::Shell, period, file, &tracker)
+            write_statement_archive(&client.office, &catalog, &Actor::Shell, period, file, &tracker)
                 .map_err(std::io::Error::other)
         })
     };

@@ -4,6 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use cowbridge_console::{format_voucher_csv, render_voucher_sheet};
+use cowbridge_messages::Translator;
+use cowbridge_office_service::languages::ListLanguages;
 use cowbridge_office_service::reports::GetCurrency;
 use cowbridge_office_service::vouchers::{
     DecideVouchers, IssueVouchers, ListVoucherBatches, ListVoucherSellers, ListVouchers, PrintVouchers, SettleVouchers,
@@ -29,6 +31,8 @@ pub enum Command {
         /// A file that ends in .csv, or else a page to print
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+        #[command(flatten)]
+        languages: LanguageOption,
     },
     /// List the batches, or the vouchers of one
     List {
@@ -79,6 +83,22 @@ pub struct IssueArguments {
     /// Also write the codes, like `vouchers print`
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    #[command(flatten)]
+    languages: LanguageOption,
+}
+
+#[derive(clap::Args)]
+pub struct LanguageOption {
+    /// The languages of the page, such as de,fr. By default the cooperative's
+    #[arg(long, value_name = "TAGS", value_delimiter = ',')]
+    language: Vec<String>,
+}
+
+impl LanguageOption {
+    fn build_translators(self, client: &Client) -> anyhow::Result<Vec<Translator>> {
+        let languages = if self.language.is_empty() { client.call(ListLanguages(vec![None]))? } else { self.language };
+        client.office.directory.read_catalog()?.build_translators(&languages)
+    }
 }
 
 #[derive(clap::Args)]
@@ -94,18 +114,27 @@ fn parse_decimal<T: TryFrom<i128>>(option: &str, text: &str, decimal_places: u32
 }
 
 /// The file is readable only by its owner. Returns the number of vouchers in it.
-fn print_vouchers(client: &Client, Selection { batch, numbers }: Selection, path: &Path) -> anyhow::Result<usize> {
+fn print_vouchers(
+    client: &Client,
+    Selection { batch, numbers }: Selection,
+    path: &Path,
+    translators: &[Translator],
+) -> anyhow::Result<usize> {
     check_output_path(path)?;
     let sheet = client.call(PrintVouchers { batch, numbers })?;
     let is_csv = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv"));
-    let contents = if is_csv { format_voucher_csv(&sheet) } else { render_voucher_sheet(&sheet) }?;
+    let contents = if is_csv { format_voucher_csv(&sheet) } else { render_voucher_sheet(&sheet, translators) }?;
     write_output_file(path, |output| output.write_all(&contents))?;
     Ok(sheet.vouchers.len())
 }
 
 fn issue_vouchers(client: &Client, arguments: IssueArguments) -> anyhow::Result<Output> {
-    let IssueArguments { charger, seller, count, value, commission_percent, output } = arguments;
-    output.as_deref().map(check_output_path).transpose()?;
+    let IssueArguments { charger, seller, count, value, commission_percent, output, languages } = arguments;
+    let output = match output {
+        Some(path) => Some((path, languages.build_translators(client)?)),
+        None => None,
+    };
+    output.as_ref().map(|(path, _)| check_output_path(path)).transpose()?;
     let currency = client.call(GetCurrency)?;
     let value_minor: u32 = parse_decimal("value", &value, currency.decimal_places)?;
     let commission_basis_points = parse_decimal("commission-percent", &commission_percent, 2)?;
@@ -116,8 +145,8 @@ fn issue_vouchers(client: &Client, arguments: IssueArguments) -> anyhow::Result<
     let mut text = format!("{count} vouchers of {value}, each for {energy} at {charger}");
     if let Some(batch) = &issued.batch {
         text = format!("Batch {batch}: {text}");
-        if let Some(path) = output {
-            print_vouchers(client, Selection { batch: batch.clone(), numbers: None }, &path)
+        if let Some((path, translators)) = output {
+            print_vouchers(client, Selection { batch: batch.clone(), numbers: None }, &path, &translators)
                 .with_context(|| format!("batch {batch} is issued; get its codes with `office vouchers print`"))?;
             text += &format!("\nWrote their codes to {}", path.display());
         }
@@ -178,8 +207,8 @@ fn list_sellers(client: &Client, csv: &CsvOption) -> anyhow::Result<Output> {
 pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
     match command {
         Command::Issue(arguments) => issue_vouchers(client, arguments),
-        Command::Print { selection, output } => {
-            let count = print_vouchers(client, selection, &output)?;
+        Command::Print { selection, output, languages } => {
+            let count = print_vouchers(client, selection, &output, &languages.build_translators(client)?)?;
             Ok(Output::new(
                 &json!({ "voucher_count": count }),
                 format!("Wrote {count} vouchers to {}", output.display()),

@@ -125,8 +125,14 @@ pub const EXPORT_STATEMENTS: Operation = Operation {
     },
     run: |view| {
         let (period, mut archive) = (view.fields.parse_value("period")?, Vec::new());
-        let count =
-            write_statement_archive(&*view.console.service, &view.get_actor(), period, &mut archive, &view.progress)?;
+        let count = write_statement_archive(
+            &*view.console.service,
+            &view.console.service.get_directory().read_catalog()?,
+            &view.get_actor(),
+            period,
+            &mut archive,
+            &view.progress,
+        )?;
         let outcome = Outcome::new(
             format!("/statements?period={period}"),
             render_facts! { "Statements" => format_number(count as i64) },

@@ -72,7 +72,7 @@ pub const IMPORT_MEMBERS: Operation = Operation {
         Ok(render_file_input(
             view,
             "CSV file",
-            "It has the columns member_id and name. Members who are not in it stay.",
+            "It has the columns member_id and name, and may have language. Members who are not in it stay.",
         ))
     },
     run: |view| {

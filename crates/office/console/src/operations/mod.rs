@@ -9,6 +9,7 @@ pub mod csv_mappings;
 pub mod duplicates;
 pub mod installations;
 pub mod invitations;
+pub mod languages;
 pub mod members;
 pub mod outages;
 pub mod payments;
@@ -65,6 +66,8 @@ pub const OPERATIONS: &[&Operation] = &[
     &invitations::INVITE_NEW_MEMBERS,
     &invitations::REPLACE_LOST_PHONE,
     &invitations::REVOKE_INVITATION,
+    &languages::SET_DEFAULT_LANGUAGE,
+    &languages::SET_MEMBER_LANGUAGE,
     &members::ADD_MEMBER,
     &members::IMPORT_MEMBERS,
     &members::MAKE_GOOD,

@@ -1,10 +1,13 @@
 //! Issuing, printing, settling and blocking vouchers.
 
 use anyhow::Context;
+use cowbridge_messages::Translator;
+use cowbridge_office_service::languages::ListLanguages;
 use cowbridge_office_service::vouchers::{DecideVouchers, IssueVouchers, PrintVouchers, SettleVouchers};
 use cowbridge_treasury::{Role, VoucherDecision, VoucherRow, format_serial};
 use maud::{Markup, html};
 
+use super::languages::render_language_select;
 use super::{Operation, Outcome};
 use crate::format::{format_count, format_kwh};
 use crate::forms::{Input, render_hidden_input, render_select};
@@ -92,6 +95,8 @@ pub const PRINT_VOUCHERS: Operation = Operation {
         Ok(html! {
             (render_selection(view, text, "Leave it empty for all unsold ones.")?)
             (render_select(view, "format", "Format", [("html", "Sheet to print"), ("csv", "CSV file")]))
+            (render_language_select(view, "language", "Language", ("", "The cooperative's default"))?)
+            (render_language_select(view, "second_language", "Second language", ("", "None"))?)
         })
     },
     run: |view| {
@@ -101,7 +106,7 @@ pub const PRINT_VOUCHERS: Operation = Operation {
         })?;
         let (extension, contents) = match view.fields.find_raw_text("format") {
             Some("csv") => ("csv", format_voucher_csv(&sheet)?),
-            _ => ("html", render_voucher_sheet(&sheet)?),
+            _ => ("html", render_voucher_sheet(&sheet, &build_sheet_translators(view)?)?),
         };
         let count = format_count(sheet.vouchers.len(), "voucher");
         let body =
@@ -110,6 +115,13 @@ pub const PRINT_VOUCHERS: Operation = Operation {
         Ok(Outcome::new(format_batch_url(&sheet.batch), body).with_download(file_name, contents))
     },
 };
+
+fn build_sheet_translators(view: &View) -> anyhow::Result<Vec<Translator>> {
+    let default = view.query(ListLanguages(vec![None]))?.remove(0);
+    let mut languages = vec![view.fields.find_text("language").unwrap_or(default)];
+    languages.extend(view.fields.find_text("second_language"));
+    view.console.service.get_directory().read_catalog()?.build_translators(&languages)
+}
 
 fn decide_vouchers(view: &View, decision: VoucherDecision) -> anyhow::Result<Outcome> {
     let (batch, numbers) = (view.fields.require_text("batch")?, view.fields.find_text("numbers"));

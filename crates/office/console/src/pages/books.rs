@@ -16,7 +16,7 @@ use crate::messages::explain_message;
 use crate::operations::books::{CLOSE_PERIOD, EXPORT_STATEMENTS};
 use crate::operations::prices::{SET_PRICE, WITHDRAW_PRICE};
 use crate::operations::recovery::{CONFIRM_PAYOUTS, RECORD_LOST_TRANSFER, RESUME};
-use crate::statements::render_statements;
+use crate::statements::{build_language_query, render_statements};
 use crate::view::{Download, View, create_error};
 use crate::widgets::{
     Severity, render_badge, render_cells, render_filter, render_member_link, render_pager, render_table, render_tile,
@@ -161,8 +161,15 @@ pub fn print_statements(view: &View) -> anyhow::Result<Response> {
         return Err(create_error(ErrorKind::NotFound, format!("period {period} has no such statement")));
     }
     let statements = view.query(BuildStatements { period, summaries })?;
-    Ok(render_statements(render_head(&format!("Statements of period {period}"), "/statement.css"), &statements)
-        .into_response())
+    let (catalog, tags) =
+        (view.console.service.get_directory().read_catalog()?, view.query(build_language_query(&statements))?);
+    let translators = Vec::from_iter(tags.iter().map(|tag| catalog.build_translator(tag)));
+    Ok(render_statements(
+        render_head(&format!("Statements of period {period}"), "/statement.css"),
+        &statements,
+        &translators,
+    )
+    .into_response())
 }
 
 pub fn render_prices(view: &View) -> anyhow::Result<Page> {

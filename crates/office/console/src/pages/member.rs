@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use cowbridge_office_service::bank::FindBankAccount;
 use cowbridge_office_service::invitations::ListInvitations;
+use cowbridge_office_service::languages::ListLanguages;
 use cowbridge_office_service::lookup::{GetPaymentInstructions, ListOpenItems};
 use cowbridge_office_service::phones::FindSharedAccount;
 use cowbridge_office_service::reports::GetPayer;
@@ -19,6 +20,7 @@ use crate::layout::Page;
 use crate::operations::accounts::{BLOCK, CLOSE_ACCOUNT, COLLECT, REFUND_ACCOUNT, REPLACE_PHONE};
 use crate::operations::bank_files::render_account_button;
 use crate::operations::invitations::{INVITE, REPLACE_LOST_PHONE};
+use crate::operations::languages::SET_MEMBER_LANGUAGE;
 use crate::operations::members::{MAKE_GOOD, RENAME_MEMBER};
 use crate::operations::payments::REVERSE_PAYMENT;
 use crate::operations::phones::{CHANGE_PHONE, INVITE_PHONE};
@@ -180,6 +182,7 @@ fn render_account(view: &View, member: &MemberRow) -> anyhow::Result<Markup> {
             },
             "Member ID" => member.member_id.as_deref().unwrap_or_default(),
             "Driver number" => member.driver.filter(|_| member.phone_count == 0).map(|driver| format!("#{driver}")).unwrap_or_default(),
+            "Language" => view.query(ListLanguages(vec![member.member_id.clone()]))?.remove(0),
             "Statements" => statement_links,
         })
         @if member.member_id.is_some() {
@@ -197,7 +200,7 @@ fn render_account(view: &View, member: &MemberRow) -> anyhow::Result<Markup> {
             })
         }
         .actions {
-            @if member.member_id.is_some() { (RENAME_MEMBER.render_button(view, &parameters)) }
+            @if member.member_id.is_some() { (RENAME_MEMBER.render_button(view, &parameters)) (SET_MEMBER_LANGUAGE.render_button(view, &parameters)) }
             @if member.block_time.is_none() && !member.is_closed { (COLLECT.render_button(view, &parameters)) }
             @let has_one_phone = member.driver.is_some() && member.phone_count == 0 && !member.is_closed;
             @if has_one_phone { (REPLACE_PHONE.render_button(view, &parameters)) }

@@ -11,6 +11,7 @@ use super::member::render_account_state;
 use super::receipt::{parse_receipt, render_receipt};
 use crate::format::format_date;
 use crate::layout::Page;
+use crate::operations::languages::SET_DEFAULT_LANGUAGE;
 use crate::operations::members::{ADD_MEMBER, IMPORT_MEMBERS};
 use crate::view::View;
 use crate::widgets::{render_cells, render_filter, render_member_link, render_pager, render_table};
@@ -32,7 +33,7 @@ pub fn render_members(view: &View) -> anyhow::Result<Page> {
         }
     };
     Ok(Page::new("Members", body)
-        .with_actions(html! { (ADD_MEMBER.render_button(view, &[])) (IMPORT_MEMBERS.render_button(view, &[])) }))
+        .with_actions(html! { (ADD_MEMBER.render_button(view, &[])) (IMPORT_MEMBERS.render_button(view, &[])) (SET_DEFAULT_LANGUAGE.render_button(view, &[])) }))
 }
 
 pub fn render_search(view: &View) -> anyhow::Result<Page> {

@@ -41,6 +41,7 @@ pub(crate) const VERSION_5_FILES: &[&str] = &[
     include_str!("schema/version_5/vouchers.sql"),
     include_str!("schema/version_5/tariffs.sql"),
     include_str!("schema/version_5/phones.sql"),
+    include_str!("schema/version_5/languages.sql"),
 ];
 
 /// Triggers refuse to update or delete their rows.

@@ -11,7 +11,7 @@ use rusqlite::params_from_iter;
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::hosts::{HostChange, HostRow, Hosts};
-use crate::{ChargerIndex, HostStatements, Periods, Result, Treasury, TreasuryError};
+use crate::{ChargerIndex, HostStatements, Languages, Periods, Result, Treasury, TreasuryError};
 
 const MAX_IDENTIFIER_LENGTH: usize = 140;
 const MAX_NAME_LENGTH: usize = 255;
@@ -78,14 +78,30 @@ pub(crate) fn parse_identifier(cell: Cell<'_>) -> std::result::Result<String, Ta
     Ok(normalize_identifier(&parse_text(cell, MAX_IDENTIFIER_LENGTH)?))
 }
 
+/// Returns a language tag, `None` for the cooperative's default, or why the text is neither.
+type LanguageParser<'a> = &'a dyn Fn(&str) -> std::result::Result<Option<String>, String>;
+
 #[derive(Clone, Copy)]
 pub struct CsvImporter<'a> {
+    parse_language: Option<LanguageParser<'a>>,
     treasury: &'a Treasury,
 }
 
 impl<'a> CsvImporter<'a> {
     pub fn new(treasury: &'a Treasury) -> Self {
-        Self { treasury }
+        Self { treasury, parse_language: None }
+    }
+
+    /// Makes [`Self::import_members`] read the optional column `language`. An empty cell keeps the earlier value.
+    pub fn with_languages(self, parse_language: LanguageParser<'a>) -> Self {
+        Self { parse_language: Some(parse_language), ..self }
+    }
+
+    fn import_language(self, row: &Row, member_id: &str) -> Result<bool> {
+        let Some(parse_language) = self.parse_language else { return Ok(false) };
+        let parse_cell = |cell: Cell<'_>| parse_language(cell.require_text()?).map_err(|reason| cell.reject(reason));
+        let Some(tag) = row.get_cell("language").parse_optional(parse_cell)? else { return Ok(false) };
+        Languages::new(self.treasury).set_language(Some(member_id), tag.as_deref())
     }
 
     /// Calls `import_row` for each row. It returns the row's key, which must be unique, and whether it changed
@@ -120,7 +136,8 @@ impl<'a> CsvImporter<'a> {
             let sql = "INSERT INTO members VALUES (?1, ?2, NULL) ON CONFLICT DO UPDATE SET name = ?2 WHERE name != ?2";
             let change_count =
                 self.treasury.execute(sql, (&member_id, parse_text(row.get_cell("name"), MAX_NAME_LENGTH)?))?;
-            Ok((member_id, change_count > 0))
+            let is_changed = self.import_language(row, &member_id)? || change_count > 0;
+            Ok((member_id, is_changed))
         })
     }
 

@@ -59,3 +59,17 @@ pub(crate) fn list_account_lines(
     };
     Ok(rows.into_iter().filter_map(build_line).collect())
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn every_line_text_is_a_message() {
+        let messages = include_str!("../../../../../locales/print/en.ftl");
+        for (.., text) in super::LINE_TEXTS {
+            assert!(
+                messages.lines().any(|line| line.starts_with("books-") && line.ends_with(&format!("= {text}"))),
+                "{text}"
+            );
+        }
+    }
+}

@@ -1,0 +1,5 @@
+# Swiss formats. Everything else is as in de.ftl. This file is model-made.
+format-decimal-separator = { "." }
+format-group-separator = ’
+format-money = { $currency }{ "\u00A0" }{ $amount }
+format-date = { $day }.{ $month }.{ $year }
