@@ -3,7 +3,7 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { randomBytes, randomInt } from "node:crypto";
 import { once } from "node:events";
-import { mkdtemp, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { cp, mkdtemp, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
@@ -211,6 +211,13 @@ export class Cooperative {
     const office = this.spawnProcess("office", "office", "serve", "--listen", ANY_PORT, "--console-listen", ANY_PORT);
     this.officeOutput = await waitForOutput(office, /^(?=.*Console: .*\n)(?=.*serving the app)/s);
     this.officeAddress = /^Phones: (.*)/m.exec(this.officeOutput)![1]!;
+  }
+
+  /** Adds a fifth language as a cooperative does, and returns the path of its file. */
+  async addSampleLanguage(): Promise<string> {
+    const path = join(this.directory, "office/languages/rm.ftl");
+    await cp(join(SANDBOX_DIRECTORY, "rm.ftl"), path);
+    return path;
   }
 
   async stopOffice(): Promise<void> {

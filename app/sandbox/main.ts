@@ -44,6 +44,9 @@ async function runSandbox(cooperative: Cooperative): Promise<void> {
   await cooperative.addPayment(BAKERY_ID, "300.00");
   const inviteVan = async (...options: string[]): Promise<string> =>
     (await cooperative.runOffice<{ url: string }>("phones", "invite", BAKERY_ID, ...options)).url;
+  const languagePath = await cooperative.addSampleLanguage();
+  const labelOptions = ["--config=Sawmill/charger.toml", `--app-url=${cooperative.appUrl}`, "--language=de-CH,fr-CH"];
+  await cooperative.runCommand("charger", "labels", ...labelOptions);
   const password = await readFile(join(cooperative.directory, "office/console-password"), "utf8");
   console.log(`An office, four chargers with simulated stations, and two couriers are running in ${cooperative.directory}.
 
@@ -59,6 +62,9 @@ ${vouchers[1]!.url}
 A bakery has paid CHF 300.00 for two vans. Open each link in another browser profile, and see Account, Your phones.
 Van 1:   ${await inviteVan("Van 1")}
 Van 2:   ${await inviteVan("Van 2", "--monthly-limit=50")} (CHF 50.00 a month)
+The app is in English, German, French and Italian: see Language, on its first screen and under Account.
+A file adds a few texts in Romansh. Edit it, and reload the app: ${languagePath}
+Labels in two languages: ${join(cooperative.directory, "labels.html")}
 Press Enter to book another bank transfer, or Ctrl+C to stop and delete everything.`);
   const bookPayments = async (): Promise<void> => {
     const lines = createInterface(process.stdin)[Symbol.asyncIterator]();

@@ -3,6 +3,7 @@
 import { House, MapPin, ReceiptText, Route, UserRound } from "lucide-preact";
 import type { FunctionComponent, VNode } from "preact";
 import { useLayoutEffect } from "preact/hooks";
+import { translate } from "./languages";
 import { route } from "./router";
 import { AccountScreen } from "./screens/account";
 import { ChargerScreen, ChargersScreen } from "./screens/chargers";
@@ -22,13 +23,15 @@ import { RecoveryScreen, WelcomeScreen } from "./screens/welcome";
 import { markReceiptSeen } from "./sessions";
 import { fatalError, profile, snapshot, wallet } from "./state";
 
-const TABS = [
-  { path: "/", label: "Home", Icon: House },
-  { path: "/chargers", label: "Chargers", Icon: MapPin },
-  { path: "/trips", label: "Trips", Icon: Route },
-  { path: "/receipts", label: "Receipts", Icon: ReceiptText },
-  { path: "/account", label: "Account", Icon: UserRound },
-];
+function listTabs() {
+  return [
+    { path: "/", label: translate("app-tab-home"), Icon: House },
+    { path: "/chargers", label: translate("common-chargers"), Icon: MapPin },
+    { path: "/trips", label: translate("common-trips"), Icon: Route },
+    { path: "/receipts", label: translate("common-receipts"), Icon: ReceiptText },
+    { path: "/account", label: translate("common-account"), Icon: UserRound },
+  ];
+}
 
 const SCREENS = new Map<string, [screen: FunctionComponent, tab: string]>([
   ["/scan", [ScanScreen, "/"]],
@@ -62,7 +65,7 @@ export function App(): VNode {
     [receiptKey, wallet.value?.sessions.length],
   );
   if (fatalError.value) return <FailureScreen error={fatalError.value} />;
-  if (!snapshot.value) return <img class="splash" src="/icon.svg" alt="Cowbridge is starting" />;
+  if (!snapshot.value) return <img class="splash" src="/icon.svg" alt={translate("app-starting")} />;
   if (!wallet.value?.isEnrolled && path === "/voucher") return <VoucherScreen key={String(parameters)} />;
   if (!wallet.value?.isEnrolled || path === "/join" || path === "/recover") {
     return path === "/recover" ? <RecoveryScreen /> : <WelcomeScreen key={parameters.get("code")} />;
@@ -75,13 +78,15 @@ export function App(): VNode {
   return (
     <>
       <Screen key={`${path}?${parameters}`} />
-      <nav aria-label="Main">
-        {TABS.filter((tab) => !isGuest || tab.path !== "/trips").map((tab) => (
-          <a key={tab.path} href={`#${tab.path}`} aria-current={tab.path === currentTab ? "page" : undefined}>
-            <tab.Icon />
-            {tab.label}
-          </a>
-        ))}
+      <nav aria-label={translate("app-navigation")}>
+        {listTabs()
+          .filter((tab) => !isGuest || tab.path !== "/trips")
+          .map((tab) => (
+            <a key={tab.path} href={`#${tab.path}`} aria-current={tab.path === currentTab ? "page" : undefined}>
+              <tab.Icon />
+              {tab.label}
+            </a>
+          ))}
       </nav>
     </>
   );

@@ -1,5 +1,7 @@
-/** Amounts, dates and distances as the driver reads them, in the phone's locale. */
+/** Amounts, dates and distances as the driver reads them, in the app's locale. */
 
+import { computed, type ReadonlySignal } from "@preact/signals";
+import { formatLocale, translate } from "./languages";
 import { computeDebitWh } from "./rates";
 import { type BookedReceipt, profile, snapshot } from "./state";
 import type { Charger, Lot } from "./types";
@@ -10,31 +12,46 @@ interface Currency {
 }
 
 const EARTH_RADIUS_KM = 6371;
-const energyFormat = new Intl.NumberFormat(undefined, { maximumFractionDigits: 1 });
-const exactEnergyFormat = new Intl.NumberFormat(undefined, { maximumFractionDigits: 3 });
-const dayFormat = new Intl.DateTimeFormat(undefined, { weekday: "short", day: "numeric", month: "short" });
-const dateFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium" });
-const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
-let moneyFormat: Intl.NumberFormat | undefined;
+const createNumberFormat = (options: Intl.NumberFormatOptions) =>
+  computed(() => new Intl.NumberFormat(formatLocale.value, options));
+const createDateFormat = (options: Intl.DateTimeFormatOptions) =>
+  computed(() => new Intl.DateTimeFormat(formatLocale.value, options));
+const energyFormat = createNumberFormat({ maximumFractionDigits: 1 });
+const exactEnergyFormat = createNumberFormat({ maximumFractionDigits: 3 });
+const inputFormat = createNumberFormat({ maximumFractionDigits: 3, useGrouping: false, numberingSystem: "latn" });
+const percentFormat = createNumberFormat({ style: "percent", maximumFractionDigits: 2 });
+const dayFormat = createDateFormat({ weekday: "short", day: "numeric", month: "short" });
+const dateFormat = createDateFormat({ dateStyle: "medium" });
+const timeFormat = createDateFormat({ dateStyle: "medium", timeStyle: "short" });
+let moneyFormat: ReadonlySignal<Intl.NumberFormat> | undefined;
+
+/** Formats the text of an amount field, which `parseAmountWh` reads back. */
+export function formatInputKwh(amountWh: number): string {
+  return inputFormat.value.format(amountWh / 1000);
+}
+
+export function formatPercent(basisPoints: number): string {
+  return percentFormat.value.format(basisPoints / 10_000);
+}
 
 export function formatEnergy(amountWh: number): string {
-  return `${energyFormat.format(amountWh / 1000)}\u00a0kWh`;
+  return `${energyFormat.value.format(amountWh / 1000)}\u00a0kWh`;
 }
 
 export function formatExactEnergy(amountWh: number): string {
-  return `${exactEnergyFormat.format(amountWh / 1000)}\u00a0kWh`;
+  return `${exactEnergyFormat.value.format(amountWh / 1000)}\u00a0kWh`;
 }
 
 /** A cooperative's currency never changes. */
 export function formatCurrency(amountMinor: number, { currency, decimalPlaces }: Currency): string {
-  if (moneyFormat?.resolvedOptions().currency !== currency) {
-    moneyFormat = new Intl.NumberFormat(undefined, {
+  if (moneyFormat?.value.resolvedOptions().currency !== currency) {
+    moneyFormat = createNumberFormat({
       style: "currency",
       currency,
       minimumFractionDigits: decimalPlaces,
     });
   }
-  return moneyFormat.format(Math.round(amountMinor) / 10 ** decimalPlaces);
+  return moneyFormat.value.format(Math.round(amountMinor) / 10 ** decimalPlaces);
 }
 
 /** Returns an empty string until the office has named the currency, as after a restore without internet. */
@@ -47,8 +64,8 @@ export function formatMoney(amountMinor: number): string {
 export function formatValue(amountWh: number): string {
   const account = profile.value.account;
   if (!account) return "";
-  const value = formatMoney((amountWh * account.creditPriceMinorPerKwh) / 1000);
-  return account.isCreditPriceUniform ? value : `about ${value}`;
+  const amount = formatMoney((amountWh * account.creditPriceMinorPerKwh) / 1000);
+  return account.isCreditPriceUniform ? amount : translate("format-estimate", { amount });
 }
 
 export function formatBalanceValue(): string {
@@ -84,19 +101,20 @@ export function isCostBooked({ amountMinor, lots }: BookedReceipt): boolean {
 export function formatCost(receipt: BookedReceipt): string {
   if (receipt.amountMinor === undefined) return "";
   const isEstimate = !isCostBooked(receipt) && snapshot.value?.projection?.isEstimate;
-  return `${isEstimate ? "about " : ""}${formatMoney(receipt.amountMinor)}`;
+  const amount = formatMoney(receipt.amountMinor);
+  return isEstimate ? translate("format-estimate", { amount }) : amount;
 }
 
 export function formatDate(time: number): string {
-  return dateFormat.format(time * 1000);
+  return dateFormat.value.format(time * 1000);
 }
 
 export function formatDay(time: number): string {
-  return dayFormat.format(time * 1000);
+  return dayFormat.value.format(time * 1000);
 }
 
 export function formatTime(time: number): string {
-  return timeFormat.format(time * 1000);
+  return timeFormat.value.format(time * 1000);
 }
 
 /** Formats the great-circle distance, or returns an empty string if a position is unknown. */
@@ -106,7 +124,8 @@ export function formatDistance({ position: start }: Charger, { position: end }: 
   const computeHaversine = (degrees: number): number => Math.sin((degrees * radiansPerDegree) / 2) ** 2;
   const scale = Math.cos(start[0] * radiansPerDegree) * Math.cos(end[0] * radiansPerDegree);
   const haversine = computeHaversine(end[0] - start[0]) + scale * computeHaversine(end[1] - start[1]);
-  return `${energyFormat.format(2 * EARTH_RADIUS_KM * Math.asin(Math.sqrt(haversine)))}\u00a0km away`;
+  const distance = energyFormat.value.format(2 * EARTH_RADIUS_KM * Math.asin(Math.sqrt(haversine)));
+  return translate("format-distance", { distance });
 }
 
 export function joinDetails(...details: (string | false | undefined)[]): string {

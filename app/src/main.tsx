@@ -1,6 +1,7 @@
 import { render } from "preact";
 import { App } from "./app";
 import { startSessionPolling } from "./charging";
+import { startLanguageSync } from "./languages";
 import { startOfficeSync } from "./office";
 import { fatalError, loadCache, openWallet } from "./state";
 import "./style.css";
@@ -12,5 +13,6 @@ async function startApp(): Promise<void> {
   await loadCache();
 }
 
+startLanguageSync();
 render(<App />, document.body);
 startApp().catch((error: unknown) => (fatalError.value = error));

@@ -2,26 +2,39 @@
 
 import { render, type VNode } from "preact";
 import { saveFile } from "./files";
-import { formatCost, formatExactEnergy, formatMoney, formatTime, isCostBooked, joinDetails } from "./format";
+import {
+  formatCost,
+  formatExactEnergy,
+  formatMoney,
+  formatPercent,
+  formatTime,
+  isCostBooked,
+  joinDetails,
+} from "./format";
+import { translate } from "./languages";
 import { computeDebitWh, computeEnergyWh, computeLimitWh } from "./rates";
 import "./receipt-document.css";
 import { type BookedReceipt, getCharger, profile, wallet } from "./state";
 
-export const STATUS_LABELS = {
-  pending: "Being confirmed",
-  final: "Confirmed",
-  disputed: "Disputed",
-  late: "Up to the office",
-} as const;
+export function getStatusLabels() {
+  return {
+    pending: translate("receipt-document-pending"),
+    final: translate("receipt-document-final"),
+    disputed: translate("receipt-document-disputed"),
+    late: translate("receipt-document-late"),
+  };
+}
+
 /** By OCPI's `ConnectorType`. Other types are shown as the office has them. */
-const CONNECTOR_NAMES: Record<string, string> = {
-  CHADEMO: "CHAdeMO",
-  IEC_62196_T1: "Type 1",
-  IEC_62196_T1_COMBO: "CCS 1",
-  IEC_62196_T2: "Type 2",
-  IEC_62196_T2_COMBO: "CCS 2",
-};
-const rateFormat = new Intl.NumberFormat(undefined, { style: "percent", maximumFractionDigits: 2 });
+function getConnectorNames(): Record<string, string> {
+  return {
+    CHADEMO: "CHAdeMO",
+    IEC_62196_T1: translate("receipt-document-type-1"),
+    IEC_62196_T1_COMBO: "CCS 1",
+    IEC_62196_T2: translate("receipt-document-type-2"),
+    IEC_62196_T2_COMBO: "CCS 2",
+  };
+}
 
 export type Field = [label: string, value: string];
 
@@ -43,10 +56,13 @@ function listVatFields(receipts: BookedReceipt[]): Field[] {
   if (rates.size === 0) return [];
   const describeRate = (rate: number): Field => {
     const taxed = receipts.filter((receipt) => receipt.vatBasisPoints === rate);
-    return [`VAT included, ${rateFormat.format(rate / 10_000)}`, formatMoney(sumAmounts(taxed, "vatMinor"))];
+    return [
+      translate("receipt-document-vat", { rate: formatPercent(rate) }),
+      formatMoney(sumAmounts(taxed, "vatMinor")),
+    ];
   };
   const netMinor = sumAmounts(receipts, "amountMinor") - sumAmounts(receipts, "vatMinor");
-  return [...[...rates].map(describeRate), ["Without VAT", formatMoney(netMinor)]];
+  return [...[...rates].map(describeRate), [translate("receipt-document-net"), formatMoney(netMinor)]];
 }
 
 export function listReceiptFields(receipt: BookedReceipt): Field[] {
@@ -58,26 +74,29 @@ export function listReceiptFields(receipt: BookedReceipt): Field[] {
   const town = [site?.postalCode, site?.city].filter(Boolean).join(" ");
   const standard = site?.connectorStandard ?? "";
   return omitEmptyFields([
-    ["Charger", charger],
-    ["Address", [site?.address, town].filter(Boolean).join(", ")],
+    [translate("receipt-document-charger"), charger],
+    [translate("receipt-document-address"), [site?.address, town].filter(Boolean).join(", ")],
     [
-      "Connector",
-      joinDetails(receipt.connector ? String(receipt.connector) : "", CONNECTOR_NAMES[standard] ?? standard),
+      translate("receipt-document-connector"),
+      joinDetails(receipt.connector ? String(receipt.connector) : "", getConnectorNames()[standard] ?? standard),
     ],
-    ["Charge point ID", site?.evseId],
-    ["Date", formatTime(receipt.time)],
-    ["Paid for", formatExactEnergy(computeLimitWh(receipt))],
-    ["Advanced by the charger", advancedWh > 0 && formatExactEnergy(advancedWh)],
-    ["Charged", deliveredWh !== null && formatExactEnergy(computeEnergyWh(receipt, deliveredWh))],
-    ["Credit used", receipt.rate && deliveredWh !== null && formatExactEnergy(deliveredWh)],
-    ["Returned to your credit", deliveredWh !== null && formatExactEnergy(paidWh - deliveredWh)],
-    ["Price per kWh", priceMinorPerKwh ? formatMoney(computeDebitWh(receipt, priceMinorPerKwh)) : ""],
-    [deliveredWh === null ? "Cost at most" : "Cost", formatCost(receipt)],
+    [translate("receipt-document-evse-id"), site?.evseId],
+    [translate("receipt-document-date"), formatTime(receipt.time)],
+    [translate("receipt-document-paid"), formatExactEnergy(computeLimitWh(receipt))],
+    [translate("receipt-document-advanced"), advancedWh > 0 && formatExactEnergy(advancedWh)],
+    [
+      translate("receipt-document-charged"),
+      deliveredWh !== null && formatExactEnergy(computeEnergyWh(receipt, deliveredWh)),
+    ],
+    [translate("receipt-document-credit-used"), receipt.rate && deliveredWh !== null && formatExactEnergy(deliveredWh)],
+    [translate("receipt-document-returned"), deliveredWh !== null && formatExactEnergy(paidWh - deliveredWh)],
+    [translate("common-price-per-kwh"), priceMinorPerKwh ? formatMoney(computeDebitWh(receipt, priceMinorPerKwh)) : ""],
+    [deliveredWh === null ? translate("receipt-document-maximum-cost") : translate("common-cost"), formatCost(receipt)],
     ...listVatFields(deliveredWh === null ? [] : [receipt]),
-    ["Status", STATUS_LABELS[receipt.status]],
-    ["Receipt number", `${charger}, entry ${receipt.sequence}`],
-    ["Seller", seller ? `${seller.name}, ${seller.address}` : account?.cooperativeName],
-    ["VAT number", seller?.vatNumber],
+    [translate("receipt-document-status"), getStatusLabels()[receipt.status]],
+    [translate("receipt-document-number"), translate("receipt-document-entry", { charger, number: receipt.sequence })],
+    [translate("receipt-document-seller"), seller ? `${seller.name}, ${seller.address}` : account?.cooperativeName],
+    [translate("receipt-document-vat-number"), seller?.vatNumber],
   ]);
 }
 
@@ -87,34 +106,45 @@ export function listTotalFields(receipts: BookedReceipt[]): Field[] {
   const energyWh = ended.reduce((sum, receipt) => sum + computeEnergyWh(receipt, receipt.deliveredWh!), 0);
   const unbookedCount = ended.filter((receipt) => !isCostBooked(receipt)).length;
   return omitEmptyFields([
-    ["Sessions", String(ended.length)],
-    ["Energy", formatExactEnergy(energyWh)],
-    ["Total", formatMoney(sumAmounts(ended, "amountMinor"))],
+    [translate("receipt-document-sessions"), String(ended.length)],
+    [translate("receipt-document-energy"), formatExactEnergy(energyWh)],
+    [translate("receipt-document-total"), formatMoney(sumAmounts(ended, "amountMinor"))],
     ...listVatFields(ended),
     [
-      "Not booked by the office yet",
-      unbookedCount > 0 && !wallet.value?.isGuest && `${unbookedCount} of ${ended.length}`,
+      translate("receipt-document-unbooked"),
+      unbookedCount > 0 &&
+        !wallet.value?.isGuest &&
+        translate("receipt-document-unbooked-count", { count: unbookedCount, total: ended.length }),
     ],
-    ["Not in the total", ended.length < receipts.length && `${receipts.length - ended.length} unfinished or disputed`],
+    [
+      translate("receipt-document-omitted"),
+      ended.length < receipts.length &&
+        translate("receipt-document-omitted-count", { count: receipts.length - ended.length }),
+    ],
   ]);
 }
 
 export function buildReceiptSection(receipt: BookedReceipt): Section {
   const { account } = profile.value;
   return {
-    title: `${account?.cooperativeName || "Cowbridge"}: charging receipt`,
+    title: translate("receipt-document-title", { cooperative: account?.cooperativeName || "Cowbridge" }),
     fields: omitEmptyFields([
-      ["Member", account && `${account.name} (${account.memberId})`],
+      [translate("receipt-document-member"), account && `${account.name} (${account.memberId})`],
       ...listReceiptFields(receipt),
-      ["Paid with", wallet.value?.isGuest ? "Voucher" : "Prepaid credit"],
-      receipt.encoded ? ["Signed by the charger", receipt.encoded] : ["Source", "The cooperative's books"],
+      [
+        translate("receipt-document-payment-method"),
+        wallet.value?.isGuest ? translate("receipt-document-voucher") : translate("receipt-document-prepaid"),
+      ],
+      receipt.encoded
+        ? [translate("receipt-document-signature"), receipt.encoded]
+        : [translate("receipt-document-source"), translate("receipt-document-books")],
     ]),
   };
 }
 
 export function saveDocument(name: string, sections: Section[]): void {
   const formatSection = ({ title, fields }: Section): string =>
-    [title, ...fields.map((field) => field.join(": ")), ""].join("\n");
+    [title, ...fields.map(([label, value]) => translate("receipt-document-field", { label, value })), ""].join("\n");
   saveFile(`${name}.txt`, new Blob([sections.map(formatSection).join("\n")], { type: "text/plain;charset=utf-8" }));
 }
 

@@ -2,6 +2,7 @@
 
 import { computed, signal } from "@preact/signals";
 import { formatTime } from "./format";
+import { translate } from "./languages";
 import { computeLimitWh } from "./rates";
 import { formatReceiptKey, getCharger, profile, receipts, updateProfile, wallet } from "./state";
 import type { KnownSession, Receipt, UnansweredPayment } from "./types";
@@ -12,12 +13,6 @@ const SESSION_TIMEOUT_S = 24 * 3600;
 const MAX_READING_AGE_S = 15;
 /** From the payment: the time to plug in, and the station's first sample. */
 const FIRST_SAMPLE_TIMEOUT_S = 600;
-const PHASE_LABELS = {
-  waiting_for_car: { current: "Waiting for your car", past: "Last seen waiting for your car" },
-  charging: { current: "Charging", past: "Last seen charging" },
-  stopping: { current: "Stopping", past: "Last seen stopping" },
-  ended: { current: "Ended", past: "Ended by" },
-};
 
 /** Advances once a second. */
 export const currentTime = signal(Date.now() / 1000);
@@ -100,14 +95,26 @@ export function isMeterSilent(receipt: Receipt): boolean {
 /** Describes a session whose end the wallet has not learned. */
 export function formatSessionState(receipt: Receipt): string {
   const { reading, isStopUnanswered } = findSession(receipt) ?? {};
-  if (isStopUnanswered) return "Stop not confirmed";
-  if (!reading) return `Paid ${formatTime(receipt.time)}`;
-  if (isMeterSilent(receipt)) return "No current meter reading";
-  const { current, past } = PHASE_LABELS[reading.phase];
-  return hasCurrentReading(receipt) ? current : `${past} ${formatTime(reading.time)}`;
+  if (isStopUnanswered) return translate("sessions-stop-unconfirmed");
+  if (!reading) return translate("sessions-paid", { time: formatTime(receipt.time) });
+  if (isMeterSilent(receipt)) return translate("sessions-meter-silent");
+  const [time, isCurrent] = [formatTime(reading.time), hasCurrentReading(receipt)];
+  switch (reading.phase) {
+    case "waiting_for_car":
+      return isCurrent ? translate("sessions-waiting") : translate("sessions-last-waiting", { time });
+    case "charging":
+      return isCurrent ? translate("sessions-charging") : translate("sessions-last-charging", { time });
+    case "stopping":
+      return isCurrent ? translate("sessions-stopping") : translate("sessions-last-stopping", { time });
+    case "ended":
+      return isCurrent ? translate("sessions-ended") : translate("sessions-last-ended", { time });
+  }
 }
 
 export function formatSessionTitle(receipt: Receipt): string {
-  const isCharging = formatSessionState(receipt) === PHASE_LABELS.charging.current;
-  return `${isCharging ? "Charging" : "Session"} at ${getCharger(receipt.charger).name}`;
+  const { reading, isStopUnanswered } = findSession(receipt) ?? {};
+  const isCharging =
+    reading?.phase === "charging" && !isStopUnanswered && hasCurrentReading(receipt) && !isMeterSilent(receipt);
+  const { name } = getCharger(receipt.charger);
+  return isCharging ? translate("sessions-charging-title", { name }) : translate("sessions-title", { name });
 }

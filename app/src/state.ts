@@ -4,6 +4,7 @@ import { batch, computed, signal } from "@preact/signals";
 import { wrap } from "comlink";
 import { formatReceiptKey, type SessionCost } from "./books";
 import { AppError } from "./errors";
+import { translate } from "./languages";
 import type { Charger, Credit, Profile, Receipt, Snapshot } from "./types";
 import type { BookedSession } from "./types/office";
 import type { WalletWorker } from "./worker/main";
@@ -73,7 +74,15 @@ export const storedReceipts = computed(() =>
 );
 
 export function getCharger(id: number): Charger {
-  return chargersById.value.get(id) ?? { id, name: `Charger ${id}`, valley: "", position: null, isUsable: false };
+  return (
+    chargersById.value.get(id) ?? {
+      id,
+      name: translate("state-unknown-charger", { id }),
+      valley: "",
+      position: null,
+      isUsable: false,
+    }
+  );
 }
 
 export function findCharger(name: string | null): Charger | undefined {

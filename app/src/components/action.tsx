@@ -1,7 +1,8 @@
 import { useSignal } from "@preact/signals";
 import type { VNode } from "preact";
 import { runWithCamera } from "../browser-features";
-import { describeError, hasCode } from "../errors";
+import { describeError } from "../error-messages";
+import { hasCode } from "../errors";
 import { ConnectionHelp } from "./connection-help";
 import { Notice } from "./layout";
 

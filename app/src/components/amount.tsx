@@ -1,6 +1,7 @@
 import type { Signal } from "@preact/signals";
 import type { VNode } from "preact";
 import { formatNextCost, formatEnergy } from "../format";
+import { translate } from "../languages";
 import { BASE_RATE, computeAuthorizationWh } from "../rates";
 import { MAX_AMOUNT_WH, parseAmountWh } from "../typed-numbers";
 import type { TariffRate } from "../types";
@@ -32,7 +33,11 @@ export function AmountField(props: { label: string; kwh: Signal<string>; rate?: 
       </div>
       {isInvalid && (
         <Notice kind="error">
-          “{kwh}” is not an amount up to {formatEnergy(MAX_AMOUNT_WH)}. Type one such as {formatEnergy(12_500)}.
+          {translate("amount-invalid", {
+            text: kwh.value,
+            maximum: formatEnergy(MAX_AMOUNT_WH),
+            example: formatEnergy(12_500),
+          })}
         </Notice>
       )}
       <div class="segments">

@@ -2,6 +2,7 @@ import { useSignal } from "@preact/signals";
 import { Download } from "lucide-preact";
 import type { VNode } from "preact";
 import { downloadBackup } from "../files";
+import { translate } from "../languages";
 import { refreshSnapshot, snapshot, worker } from "../state";
 import { useAction } from "./action";
 
@@ -18,12 +19,12 @@ export function BackupButton({ isPrimary = false }: { isPrimary?: boolean }): VN
     <>
       {download.errorNotice ?? confirm.errorNotice}
       <button class={isPrimary ? "primary" : undefined} onClick={download.start}>
-        <Download /> Save a backup
+        <Download /> {translate("backup-save")}
       </button>
       {unconfirmedKey.value === snapshot.value?.publicKey && (
         <>
-          <p role="status">Look for the backup in your downloads. If it is missing, allow downloads and save again.</p>
-          <button onClick={confirm.start}>I have the file</button>
+          <p role="status">{translate("backup-check")}</p>
+          <button onClick={confirm.start}>{translate("backup-confirm")}</button>
         </>
       )}
     </>

@@ -4,6 +4,7 @@ import { useSignal } from "@preact/signals";
 import { SearchX } from "lucide-preact";
 import type { ComponentChildren, VNode } from "preact";
 import { formatDay, formatDistance, formatEnergy, formatValue, joinDetails } from "../format";
+import { translate } from "../languages";
 import { buildHref } from "../router";
 import { currentTime } from "../sessions";
 import { chargers, getCharger } from "../state";
@@ -40,16 +41,18 @@ export function CreditList({ credits, origin }: { credits: Credit[]; origin?: Ch
   );
 }
 
-export function formatArrival({ arrivalTime }: Transit): string {
+function formatArrival({ arrivalTime }: Transit): string {
   const day = formatDay(arrivalTime);
-  return arrivalTime > currentTime.value ? `expected by ${day}` : `due ${day}, arrival not confirmed`;
+  return arrivalTime > currentTime.value
+    ? translate("chargers-expected", { day })
+    : translate("chargers-overdue", { day });
 }
 
 export function TransitList({ transits }: { transits: Transit[] }): VNode | null {
   if (transits.length === 0) return null;
   return (
     <>
-      <h2>On its way</h2>
+      <h2>{translate("chargers-in-transit")}</h2>
       <ul class="card">
         {transits.map((transit, index) => (
           <CreditRow key={index} credit={transit} detail={formatArrival(transit)} />
@@ -82,8 +85,8 @@ function SearchResults({ query, renderRow }: SearchProps & { query: string }): V
   const results = searchChargers(query);
   if (results.length === 0) {
     return (
-      <EmptyState Icon={SearchX} title="No charger found">
-        Try the name on the charger's label, or the name of its valley.
+      <EmptyState Icon={SearchX} title={translate("chargers-none-found")}>
+        {translate("chargers-search-hint")}
       </EmptyState>
     );
   }
@@ -91,7 +94,9 @@ function SearchResults({ query, renderRow }: SearchProps & { query: string }): V
     <>
       <ul class="card">{results.slice(0, shownCount.value).map(renderRow)}</ul>
       {results.length > shownCount.value && (
-        <button onClick={() => (shownCount.value += MAX_RESULT_COUNT)}>Show more of {results.length}</button>
+        <button onClick={() => (shownCount.value += MAX_RESULT_COUNT)}>
+          {translate("chargers-show-more", { count: results.length })}
+        </button>
       )}
     </>
   );
@@ -103,8 +108,8 @@ export function ChargerSearch({ renderRow, children }: SearchProps): VNode {
     <>
       <input
         type="search"
-        aria-label="Search for a charger or valley"
-        placeholder="Search for a charger or valley"
+        aria-label={translate("chargers-search")}
+        placeholder={translate("chargers-search")}
         value={query}
         onInput={(event) => (query.value = event.currentTarget.value)}
       />

@@ -3,6 +3,7 @@
 import { ChevronLeft, ChevronRight, CircleAlert, CircleCheck, Info, type LucideIcon } from "lucide-preact";
 import type { ComponentChildren, VNode } from "preact";
 import { useEffect, useRef } from "preact/hooks";
+import { translate } from "../languages";
 
 interface Parent {
   children?: ComponentChildren;
@@ -20,7 +21,7 @@ export function Screen({ title, backHref, children }: Parent & { title: string; 
     <main>
       <header>
         {backHref && (
-          <a class="icon-button" href={backHref} aria-label="Back">
+          <a class="icon-button" href={backHref} aria-label={translate("layout-back")}>
             <ChevronLeft />
           </a>
         )}

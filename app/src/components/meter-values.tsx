@@ -1,6 +1,7 @@
 import { Gauge } from "lucide-preact";
 import type { VNode } from "preact";
 import { saveFile } from "../files";
+import { translate } from "../languages";
 import { type BookedReceipt, formatReceiptKey, wallet, worker } from "../state";
 import { useAction } from "./action";
 
@@ -16,7 +17,7 @@ export function MeterValuesButton({ receipt }: { receipt: BookedReceipt }): VNod
   return (
     <>
       <button onClick={save.start} disabled={save.isRunning}>
-        <Gauge /> Save signed meter values
+        <Gauge /> {translate("meter-values-save")}
       </button>
       {save.errorNotice}
     </>

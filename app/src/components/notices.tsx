@@ -5,6 +5,7 @@ import type { VNode } from "preact";
 import { queryCharger } from "../charging";
 import { AppError } from "../errors";
 import { formatEnergy, formatTime } from "../format";
+import { translate } from "../languages";
 import { computeLimitWh } from "../rates";
 import {
   applyUpdate,
@@ -27,15 +28,15 @@ import { OtherPhonesNotice, RecoveryCodeNotice, RecoveryHint, ReplacementNotice 
 
 export function OfficeContact(): VNode | null {
   const contact = profile.value.cooperative?.contact;
-  return contact ? <p class="hint">The office: {contact}</p> : null;
+  return contact ? <p class="hint">{translate("notices-office-contact", { contact })}</p> : null;
 }
 
 export function ArrivalNotice(): VNode | null {
   if (arrivedWh.value === 0) return null;
   return (
-    <Notice kind="success" title={`${formatEnergy(arrivedWh.value)} added`}>
-      Your payment has arrived. You can use it now.
-      <button onClick={() => (arrivedWh.value = 0)}>Dismiss</button>
+    <Notice kind="success" title={translate("notices-added", { energy: formatEnergy(arrivedWh.value) })}>
+      {translate("notices-arrived")}
+      <button onClick={() => (arrivedWh.value = 0)}>{translate("notices-dismiss")}</button>
     </Notice>
   );
 }
@@ -50,21 +51,16 @@ export function UnconfirmedPayments(): VNode {
     else wasUnpaid.value = true;
   });
   const renderNotice = (payment: UnansweredPayment): VNode => {
-    const [isBooked, subject] = [
-      findReceipt(payment) !== undefined,
-      `Your payment at ${getCharger(payment.charger).name}`,
-    ];
+    const [isBooked, { name }] = [findReceipt(payment) !== undefined, getCharger(payment.charger)];
     return (
       <Notice
         key={payment.charger}
         kind={isBooked ? "success" : "warning"}
-        title={`${subject} ${isBooked ? "went through" : "was interrupted"}`}
+        title={isBooked ? translate("notices-paid", { name }) : translate("notices-interrupted", { name })}
       >
-        {isBooked
-          ? "The office has booked it, and it is among your receipts. The charger keeps the signed copy."
-          : "If it went through, the charger has your receipt. Checking costs nothing."}
+        {isBooked ? translate("notices-booked") : translate("notices-check-hint")}
         <button onClick={() => check.start(payment)} disabled={check.isRunning}>
-          {isBooked ? "Get the signed receipt" : "Check payment"}
+          {isBooked ? translate("notices-get-receipt") : translate("notices-check")}
         </button>
       </Notice>
     );
@@ -73,7 +69,7 @@ export function UnconfirmedPayments(): VNode {
     <>
       {wallet.value?.unansweredPayments.map(renderNotice)}
       {check.errorNotice}
-      {wasUnpaid.value && <Notice kind="info">That payment did not go through. You have paid nothing for it.</Notice>}
+      {wasUnpaid.value && <Notice kind="info">{translate("notices-unpaid")}</Notice>}
     </>
   );
 }
@@ -85,10 +81,13 @@ function UnseenPayments(): VNode {
         <Notice
           key={formatReceiptKey(receipt)}
           kind="success"
-          title={`Your payment at ${getCharger(receipt.charger).name} went through`}
+          title={translate("notices-paid", { name: getCharger(receipt.charger).name })}
         >
-          You paid for up to {formatEnergy(computeLimitWh(receipt))} on {formatTime(receipt.time)}.
-          <a href={buildHref("/receipt", { id: formatReceiptKey(receipt) })}>Show the receipt</a>
+          {translate("notices-paid-amount", {
+            energy: formatEnergy(computeLimitWh(receipt)),
+            time: formatTime(receipt.time),
+          })}
+          <a href={buildHref("/receipt", { id: formatReceiptKey(receipt) })}>{translate("notices-show-receipt")}</a>
         </Notice>
       ))}
     </>
@@ -98,10 +97,10 @@ function UnseenPayments(): VNode {
 export function UnansweredOrdersNotice(): VNode | null {
   if (!wallet.value?.hasUnansweredOrders) return null;
   return (
-    <Notice kind="warning" title="Your credit may not be on its way yet">
+    <Notice kind="warning" title={translate("notices-order-unanswered")}>
       {(profile.value.keyTime ?? 0) >= (wallet.value.reportTime ?? Infinity)
-        ? "Locking out other phones may have cancelled it. Charge or exchange updates at any charger today to send it again."
-        : "The connection ended while it was being sent off. Charge or exchange updates at any charger today to make sure. It is not sent twice."}
+        ? translate("notices-order-cancelled")
+        : translate("notices-order-interrupted")}
     </Notice>
   );
 }
@@ -110,10 +109,9 @@ export function UrgentNotices(): VNode {
   return (
     <>
       {!hasOfflineCopy.value && (
-        <Notice kind="warning" title="The app does not open without internet yet">
-          It is not saved on this phone. Keep it open until this notice is gone. If it stays, your storage may be full:
-          free some space, and try again with internet.
-          <button onClick={installOfflineCopy}>Save the app</button>
+        <Notice kind="warning" title={translate("notices-not-offline")}>
+          {translate("notices-not-offline-hint")}
+          <button onClick={installOfflineCopy}>{translate("notices-save-app")}</button>
         </Notice>
       )}
       <RecoveryHint />
@@ -133,26 +131,26 @@ export function MaintenanceNotices(): VNode {
   return (
     <>
       {snapshot.value?.isCacheVolatile && (
-        <Notice kind="warning" title="Your phone is nearly full">
-          You can still pay, but the app carries updates only while it stays open.
+        <Notice kind="warning" title={translate("notices-phone-full")}>
+          {translate("notices-phone-full-hint")}
         </Notice>
       )}
       {isUpdateReady.value && (
-        <Notice kind="info" title="A new version is ready">
-          Your credit and receipts stay as they are.
-          <button onClick={() => void applyUpdate()}>Update now</button>
+        <Notice kind="info" title={translate("notices-new-version")}>
+          {translate("notices-new-version-hint")}
+          <button onClick={() => void applyUpdate()}>{translate("notices-update")}</button>
         </Notice>
       )}
       {!profile.value.backupTime && (wallet.value?.totalWh ?? 0) > 0 && (
-        <Notice kind="info" title="Keep a backup">
-          With it you can pay on a new phone at once.
+        <Notice kind="info" title={translate("notices-backup")}>
+          {translate("notices-backup-hint")}
           <BackupButton />
         </Notice>
       )}
       {installPrompt.value && (
-        <Notice kind="info" title="Add Cowbridge to your home screen">
-          Your phone is then less likely to clear its data.
-          <button onClick={installApp}>Install</button>
+        <Notice kind="info" title={translate("notices-install-title")}>
+          {translate("notices-install-hint")}
+          <button onClick={installApp}>{translate("notices-install")}</button>
         </Notice>
       )}
     </>

@@ -2,19 +2,27 @@
 
 import type { VNode } from "preact";
 import { formatDay } from "../format";
+import { translate } from "../languages";
 import { getCharger, wallet } from "../state";
 import type { OutageCause } from "../types";
 import { Notice } from "./layout";
 
-/** Completes the sentence "The charger …". `endTime` is exclusive. */
-export function describeOutage(cause: OutageCause, startTime: number, endTime: number | null): string {
+/** Without `name`, it speaks of "this charger". `endTime` is exclusive. */
+export function describeOutage(cause: OutageCause, startTime: number, endTime: number | null, name?: string): string {
+  const start = formatDay(startTime);
   switch (cause) {
-    case "declared":
-      return `is closed from ${formatDay(startTime)} to ${formatDay(endTime! - 1)}`;
+    case "declared": {
+      const end = formatDay(endTime! - 1);
+      return name
+        ? translate("outages-closed-named", { name, start, end })
+        : translate("outages-closed", { start, end });
+    }
     case "silent":
-      return `has not been heard from since ${formatDay(startTime)}`;
+      return name ? translate("outages-silent-named", { name, start }) : translate("outages-silent", { start });
     case "no_connector":
-      return `has had no working connector since ${formatDay(startTime)}`;
+      return name
+        ? translate("outages-no-connector-named", { name, start })
+        : translate("outages-no-connector", { start });
   }
 }
 
@@ -26,11 +34,11 @@ export function OutageNotices({ chargers }: { chargers: number[] }): VNode {
         <Notice
           key={`${charger}-${cause}-${startTime}`}
           kind="info"
-          title={`${getCharger(charger).name} ${describeOutage(cause, startTime, endTime)}`}
+          title={describeOutage(cause, startTime, endTime, getCharger(charger).name)}
         >
           {recallTime === null
-            ? "It gets no new credit meanwhile. What you have there stays yours."
-            : `From ${formatDay(recallTime)} on it gets no new credit, and yours moves to other chargers if it can still be reached.`}
+            ? translate("outages-credit-stays")
+            : translate("outages-credit-moves", { date: formatDay(recallTime) })}
         </Notice>
       ))}
     </>

@@ -1,20 +1,26 @@
 /** The member's payments and debts, as the office and the wallet last reported them. */
 
 import type { VNode } from "preact";
+import { translate } from "../languages";
 import type { MemberPayment } from "../types/office";
 import { formatDate, formatEnergy, formatMoney, joinDetails } from "../format";
 import { getCharger, profile, wallet } from "../state";
 import { Label, Notice } from "./layout";
 
 function describeOutcome({ state, isGift, amountWh, repaidMinor }: MemberPayment): string {
-  if (state === "void") return "cancelled by the office";
-  if (state === "charged back") return "reversed by the bank";
-  if (state === "refunded") return "the office refunds it";
+  if (state === "void") return translate("payments-void");
+  if (state === "charged back") return translate("payments-charged-back");
+  if (state === "refunded") return translate("payments-refunded");
   const isShared = profile.value.account?.shared && !isGift;
   const credit = isShared
-    ? "shared by your phones"
-    : `${formatEnergy(amountWh)} ${state === "collected" ? "credited" : "waiting at the office"}`;
-  return joinDetails(repaidMinor > 0 && `${formatMoney(repaidMinor)} repaid a debt`, amountWh > 0 && credit);
+    ? translate("payments-shared")
+    : state === "collected"
+      ? translate("payments-credited", { energy: formatEnergy(amountWh) })
+      : translate("payments-waiting", { energy: formatEnergy(amountWh) });
+  return joinDetails(
+    repaidMinor > 0 && translate("payments-repaid", { amount: formatMoney(repaidMinor) }),
+    amountWh > 0 && credit,
+  );
 }
 
 function AmountRow({ title, detail, amount }: { title: string; detail: string; amount: string }): VNode {
@@ -29,12 +35,14 @@ function AmountRow({ title, detail, amount }: { title: string; detail: string; a
 /** The app cannot know which transfer the member is waiting for, so it names the last one that the office has. */
 export function LatestPaymentNotice(): VNode {
   const latest = profile.value.account?.payments?.find((payment) => !payment.isGift);
-  if (!latest)
-    return <Notice kind="info">No payment has arrived yet. A bank transfer can take a few working days.</Notice>;
+  if (!latest) return <Notice kind="info">{translate("payments-none")}</Notice>;
   return (
-    <Notice kind="info" title={`Your latest payment: ${formatMoney(latest.amountMinor)} on ${formatDate(latest.time)}`}>
-      <p>Result: {describeOutcome(latest)}.</p>
-      <p>If you have paid since, do not pay again. A bank transfer can take a few working days.</p>
+    <Notice
+      kind="info"
+      title={translate("payments-latest", { amount: formatMoney(latest.amountMinor), date: formatDate(latest.time) })}
+    >
+      <p>{translate("payments-result", { outcome: describeOutcome(latest) })}</p>
+      <p>{translate("payments-wait")}</p>
     </Notice>
   );
 }
@@ -45,20 +53,20 @@ export function DebtList(): VNode | null {
   if (chargebackMinor <= 0 && debts.length === 0) return null;
   return (
     <>
-      <h2>What you owe</h2>
-      <ul class="card" aria-label="Debts">
+      <h2>{translate("payments-debts-title")}</h2>
+      <ul class="card" aria-label={translate("payments-debts")}>
         {chargebackMinor > 0 && (
           <AmountRow
-            title={owedCredits.length > 0 ? "Credit without a payment" : "Reversed payments"}
-            detail="Your next transfer repays this before it buys credit"
+            title={owedCredits.length > 0 ? translate("payments-unpaid-credit") : translate("payments-reversed")}
+            detail={translate("payments-repay-first")}
             amount={formatMoney(chargebackMinor)}
           />
         )}
         {debts.map(({ charger, amountWh }) => (
           <AmountRow
             key={charger}
-            title={`Advance at ${getCharger(charger).name}`}
-            detail="Already deducted from your balance"
+            title={translate("payments-advance", { name: getCharger(charger).name })}
+            detail={translate("payments-deducted")}
             amount={formatEnergy(amountWh)}
           />
         ))}
@@ -72,19 +80,22 @@ export function PaymentList(): VNode | null {
   const rows = [
     ...payments.map((payment) => ({
       time: payment.time,
-      detail: joinDetails(payment.isGift && "From the cooperative", describeOutcome(payment)),
+      detail: joinDetails(payment.isGift && translate("payments-gift"), describeOutcome(payment)),
       amountMinor: payment.amountMinor,
     })),
     ...forgivenDebts.map(({ time, energy_wh: energyWh, value_minor: amountMinor }) => ({
       time,
-      detail: joinDetails(energyWh > 0 ? "Advance forgiven" : "Forgiven advance corrected", formatEnergy(energyWh)),
+      detail: joinDetails(
+        energyWh > 0 ? translate("payments-forgiven") : translate("payments-forgiven-corrected"),
+        formatEnergy(energyWh),
+      ),
       amountMinor,
     })),
     ...owedCredits.map(({ time, amountWh, valueMinor }) => ({
       time,
       detail: joinDetails(
-        `${formatEnergy(amountWh)} credited without a payment after a failure at the office`,
-        "Your next transfer repays it",
+        translate("payments-owed-credit", { energy: formatEnergy(amountWh) }),
+        translate("payments-repay"),
       ),
       amountMinor: -valueMinor,
     })),
@@ -92,8 +103,8 @@ export function PaymentList(): VNode | null {
   if (rows.length === 0) return null;
   return (
     <>
-      <h2>Your payments</h2>
-      <ul class="card" aria-label="Payments">
+      <h2>{translate("payments-title")}</h2>
+      <ul class="card" aria-label={translate("payments-list")}>
         {rows.map(({ time, detail, amountMinor }, index) => (
           <AmountRow key={index} title={formatDate(time)} detail={detail} amount={formatMoney(amountMinor)} />
         ))}

@@ -4,6 +4,7 @@ import { useSignal } from "@preact/signals";
 import type { VNode } from "preact";
 import { useEffect } from "preact/hooks";
 import { formatCurrency, formatExactEnergy } from "../format";
+import { translate } from "../languages";
 import { computeEnergyWh } from "../rates";
 import { currentTime } from "../sessions";
 import { snapshot, worker } from "../state";
@@ -27,7 +28,10 @@ export function findPrice(prices: ConnectorPrice[] | undefined, connector?: numb
 function formatSchedule(price: ConnectorPrice): string | undefined {
   if (price.windows.length === 0) return undefined;
   const windows = price.windows.map(([times, priceMinor]) => `${times} ${formatCurrency(priceMinor, price)}`);
-  return `${windows.join(", ")}, otherwise ${formatCurrency(price.standardPriceMinorPerKwh, price)}`;
+  return translate("prices-schedule", {
+    windows: windows.join(", "),
+    amount: formatCurrency(price.standardPriceMinorPerKwh, price),
+  });
 }
 
 function PriceRow({ title, price }: { title: string; price: ConnectorPrice }): VNode {
@@ -43,11 +47,18 @@ export function ChargerPrices({ charger }: { charger: number }): VNode | null {
   const [common, ...specific] = usePrices(charger) ?? [];
   if (!common) return null;
   return (
-    <ul class="card" aria-label="Price">
+    <ul class="card" aria-label={translate("common-price")}>
       {specific.map((price) => (
-        <PriceRow key={price.connector} title={`Price per kWh at connector ${price.connector}`} price={price} />
+        <PriceRow
+          key={price.connector}
+          title={translate("prices-connector", { number: price.connector })}
+          price={price}
+        />
       ))}
-      <PriceRow title={specific.length > 0 ? "At other connectors" : "Price per kWh"} price={common} />
+      <PriceRow
+        title={specific.length > 0 ? translate("prices-other-connectors") : translate("common-price-per-kwh")}
+        price={common}
+      />
     </ul>
   );
 }
@@ -57,12 +68,15 @@ export function PurchasePrice({ price, debitWh }: { price: ConnectorPrice; debit
   const { priceMinorPerKwh, baseMinorPerKwh } = price.rate;
   return (
     <>
-      <ul class="card" aria-label="Price">
-        <PriceRow title="Price per kWh" price={price} />
+      <ul class="card" aria-label={translate("common-price")}>
+        <PriceRow title={translate("common-price-per-kwh")} price={price} />
       </ul>
       {debitWh > 0 && priceMinorPerKwh !== baseMinorPerKwh && (
         <p class="hint">
-          {formatExactEnergy(computeEnergyWh(price, debitWh))} here takes {formatExactEnergy(debitWh)} of your credit.
+          {translate("prices-debit", {
+            energy: formatExactEnergy(computeEnergyWh(price, debitWh)),
+            credit: formatExactEnergy(debitWh),
+          })}
         </p>
       )}
     </>

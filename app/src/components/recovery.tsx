@@ -4,6 +4,7 @@ import { type Signal, useSignal } from "@preact/signals";
 import type { VNode } from "preact";
 import { useId } from "preact/hooks";
 import { formatTime } from "../format";
+import { translate } from "../languages";
 import { isRecoveryCodeExpired, revokeOtherPhones } from "../membership";
 import { profile, updateProfile } from "../state";
 import { useAction } from "./action";
@@ -15,23 +16,17 @@ const RECOVERY_DURATION_S = 14 * 86_400;
 export function RecoveryHint(): VNode | null {
   const { recoveryTime } = profile.value;
   if (!recoveryTime || Date.now() / 1000 > recoveryTime + RECOVERY_DURATION_S) return null;
-  return (
-    <p class="hint">
-      Your account came to this phone on {formatTime(recoveryTime)}. The last payments of your other phone can take
-      several days to appear here. Until then, the credit shown may be too high.
-    </p>
-  );
+  return <p class="hint">{translate("recovery-hint", { time: formatTime(recoveryTime) })}</p>;
 }
 
 export function ReplacementNotice(): VNode | null {
   const dismiss = useAction(() => updateProfile({ hasDroppedTrips: undefined }));
   if (!profile.value.hasDroppedTrips) return null;
   return (
-    <Notice kind="info" title="Your credit is on this phone, but your trips are not">
-      The credit is still at the chargers where your old phone put it, also what it sent ahead for a trip. Plan your
-      stops again, so that the app keeps it there.
-      <a href="#/trips">Open Trips</a>
-      <button onClick={dismiss.start}>Hide this</button>
+    <Notice kind="info" title={translate("recovery-trips-dropped")}>
+      {translate("recovery-trips-hint")}
+      <a href="#/trips">{translate("recovery-open-trips")}</a>
+      <button onClick={dismiss.start}>{translate("recovery-hide")}</button>
       {dismiss.errorNotice}
     </Notice>
   );
@@ -42,11 +37,10 @@ export function RecoveryCodeNotice(): VNode | null {
   const { recoveryCode } = profile.value;
   if (!recoveryCode || isRecoveryCodeExpired()) return null;
   return (
-    <Notice kind="info" title="Write down your recovery code">
+    <Notice kind="info" title={translate("recovery-code-title")}>
       <p class="code">{recoveryCode}</p>
-      You need it to lock out a lost phone without the office. Keep it away from this phone and from your backup. The
-      app deletes it after a day.
-      <button onClick={erase.start}>I have written it down</button>
+      {translate("recovery-code-hint")}
+      <button onClick={erase.start}>{translate("recovery-code-noted")}</button>
       {erase.errorNotice}
     </Notice>
   );
@@ -56,7 +50,7 @@ export function RecoveryCodeInput({ code }: { code: Signal<string> }): VNode {
   const inputId = useId();
   return (
     <>
-      <label for={inputId}>Recovery code</label>
+      <label for={inputId}>{translate("recovery-code")}</label>
       <input
         id={inputId}
         class="code"
@@ -75,25 +69,21 @@ export function RevokeButton(): VNode {
   const isConfirming = useSignal(false);
   const code = useSignal("");
   const revoke = useAction(() => revokeOtherPhones(code.value).then(() => (isConfirming.value = false)));
-  if (!isConfirming.value) return <button onClick={() => (isConfirming.value = true)}>Lock out other phones</button>;
+  if (!isConfirming.value)
+    return <button onClick={() => (isConfirming.value = true)}>{translate("recovery-revoke")}</button>;
   return (
     <>
-      <p>This phone keeps your credit and receipts. Every other phone, and every backup saved so far, stops working.</p>
-      {profile.value.account?.shared && (
-        <p>The other phones under “Your phones” have their own keys, and go on working.</p>
-      )}
-      <p>If a phone or a backup was stolen, also report the theft to the office.</p>
+      <p>{translate("recovery-revoke-effect")}</p>
+      {profile.value.account?.shared && <p>{translate("recovery-revoke-shared")}</p>}
+      <p>{translate("recovery-report-theft")}</p>
       <RecoveryCodeInput code={code} />
-      <p>
-        The app shows it after each invitation; members who joined with an earlier version have none. Without it, ask
-        the office for a new invitation code, which also locks them out.
-      </p>
+      <p>{translate("recovery-code-missing")}</p>
       {revoke.errorNotice}
       <button class="primary" onClick={revoke.start} disabled={revoke.isRunning}>
-        Lock them out
+        {translate("recovery-revoke-confirm")}
       </button>
       <button onClick={() => (isConfirming.value = false)} disabled={revoke.isRunning}>
-        Cancel
+        {translate("recovery-cancel")}
       </button>
     </>
   );
@@ -104,18 +94,16 @@ export function OtherPhonesNotice(): VNode | null {
   const { otherPhones } = profile.value;
   if (!otherPhones) return null;
   return otherPhones === "valid" ? (
-    <Notice kind="warning" title="Your old phone can still pay">
-      A backup copies your account. If the old phone is lost, sold or stolen, lock it out. That needs internet.
+    <Notice kind="warning" title={translate("recovery-old-phone")}>
+      {translate("recovery-old-phone-hint")}
       <RevokeButton />
-      <button onClick={dismiss.start}>The old phone is safe</button>
+      <button onClick={dismiss.start}>{translate("recovery-old-phone-safe")}</button>
       {dismiss.errorNotice}
     </Notice>
   ) : (
-    <Notice kind="success" title="Other phones are being locked out">
-      Each charger refuses them once it has heard of this: at once when you charge there, otherwise within days. Earlier
-      backups no longer work. If a phone was stolen, report the theft to the office: until then, you owe all that the
-      thief has borrowed.
-      <button onClick={dismiss.start}>Got it</button>
+    <Notice kind="success" title={translate("recovery-revoked")}>
+      {translate("recovery-revoked-hint")}
+      <button onClick={dismiss.start}>{translate("recovery-acknowledge")}</button>
       {dismiss.errorNotice}
     </Notice>
   );

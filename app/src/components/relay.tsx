@@ -4,6 +4,7 @@ import { RefreshCw } from "lucide-preact";
 import type { VNode } from "preact";
 import { relayProgress, visitCharger } from "../charging";
 import { WINDOW_BYTES } from "../contact";
+import { translate } from "../languages";
 import { useAction } from "./action";
 import { Notice } from "./layout";
 import { hasUnsentCredit } from "./transfers";
@@ -20,22 +21,21 @@ export function RelayStatus(): VNode | null {
       return null;
     case "running":
       return (
-        <Notice kind="info" title="Carrying updates: please stay connected">
-          <progress aria-label="Updates exchanged" max={WINDOW_BYTES} value={progress.byteCount} />
-          Chargers have no internet. Phones carry their records, which confirms your payments and moves your credit. It
-          takes about half a minute.
+        <Notice kind="info" title={translate("relay-running")}>
+          <progress aria-label={translate("relay-progress")} max={WINDOW_BYTES} value={progress.byteCount} />
+          {translate("relay-explanation")}
         </Notice>
       );
     case "complete":
       return (
-        <Notice kind="success" title="Updates exchanged. Thank you!">
-          Your phone passes them on at your next stop.
+        <Notice kind="success" title={translate("relay-complete")}>
+          {translate("relay-complete-hint")}
         </Notice>
       );
     case "interrupted":
       return (
-        <Notice kind="info" title="Some updates exchanged">
-          The connection ended early. Nothing is lost.
+        <Notice kind="info" title={translate("relay-interrupted")}>
+          {translate("relay-interrupted-hint")}
         </Notice>
       );
   }
@@ -50,14 +50,9 @@ export function RelayButton({ charger }: { charger?: number }): VNode {
     <>
       <RelayStatus />
       {relay.errorNotice}
-      {hasUnsentCredit() && (
-        <p class="hint">
-          An exchange also sends off the credit for your trips and usual chargers. If you want to charge here, do that
-          first.
-        </p>
-      )}
+      {hasUnsentCredit() && <p class="hint">{translate("relay-sends-credit")}</p>}
       <button onClick={relay.start} disabled={relay.isRunning || relayProgress.value?.state === "running"}>
-        <RefreshCw /> {relay.isRunning ? "Connecting…" : "Exchange updates"}
+        <RefreshCw /> {relay.isRunning ? translate("relay-connecting") : translate("relay-start")}
       </button>
     </>
   );

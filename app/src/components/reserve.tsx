@@ -5,6 +5,7 @@ import { Send } from "lucide-preact";
 import type { VNode } from "preact";
 import { AppError } from "../errors";
 import { formatEnergy } from "../format";
+import { translate } from "../languages";
 import { sendReserve, sendReserveInBackground } from "../office";
 import { refreshSnapshot, sumCredit, wallet, worker } from "../state";
 import { useAction } from "./action";
@@ -17,10 +18,10 @@ export function ReserveRow(): VNode | null {
   if (reserveWh === 0) return null;
   return (
     <>
-      <h2>At the office</h2>
+      <h2>{translate("reserve-title")}</h2>
       <ul class="card">
         <li class="row">
-          <Label title="For any charger" detail="With internet, the app sends it to where you charge or plan to stop" />
+          <Label title={translate("reserve-any-charger")} detail={translate("reserve-detail")} />
           <Label title={formatEnergy(reserveWh)} />
         </li>
       </ul>
@@ -46,9 +47,10 @@ export function SendReserveButton({ charger, amountWh }: { charger: number; amou
   if (sentWh <= 0 && !send.isRunning) return null;
   return (
     <>
-      {send.errorNotice ?? <Notice kind="info">You have more credit at the office. Getting it needs internet.</Notice>}
+      {send.errorNotice ?? <Notice kind="info">{translate("reserve-available")}</Notice>}
       <button type="button" onClick={send.start} disabled={send.isRunning}>
-        <Send /> {send.isRunning ? "Sending…" : `Send ${formatEnergy(sentWh)} here`}
+        <Send />{" "}
+        {send.isRunning ? translate("reserve-sending") : translate("reserve-send", { energy: formatEnergy(sentWh) })}
       </button>
     </>
   );
@@ -66,13 +68,13 @@ export function ReserveSetting(): VNode {
   const amountsWh = new Set([...MINIMUM_PRESETS_WH, ...(reserveMinimumWh ? [reserveMinimumWh] : [])]);
   return (
     <section class="card padded">
-      <h2>Credit at the office</h2>
-      <p>It reaches any charger at once, but only while you have internet.</p>
+      <h2>{translate("reserve-setting")}</h2>
+      <p>{translate("reserve-setting-hint")}</p>
       <label>
-        Keep for planned stops
+        {translate("reserve-minimum")}
         <select value={reserveMinimumWh ?? ""} onChange={(event) => change.start(event.currentTarget.value)}>
-          <option value="">Automatic</option>
-          <option value="0">Nothing</option>
+          <option value="">{translate("reserve-automatic")}</option>
+          <option value="0">{translate("reserve-nothing")}</option>
           {[...amountsWh].map((amountWh) => (
             <option key={amountWh} value={amountWh}>
               {formatEnergy(amountWh)}
@@ -80,7 +82,7 @@ export function ReserveSetting(): VNode {
           ))}
         </select>
       </label>
-      {isSaved.value && <p class="hint">Saved. A change can take some days.</p>}
+      {isSaved.value && <p class="hint">{translate("reserve-saved")}</p>}
       {change.errorNotice}
     </section>
   );

@@ -3,6 +3,7 @@
 import type { VNode } from "preact";
 import { purchaseOutcome } from "../charging";
 import { formatDay, formatEnergy } from "../format";
+import { translate } from "../languages";
 import { getCharger, sumCredit, wallet } from "../state";
 import type { Receipt, Transit } from "../types";
 import { Notice } from "./layout";
@@ -26,25 +27,34 @@ export function RelocationNotices(): VNode {
       {relocations[0] && (
         <Notice
           kind="info"
-          title={`${formatEnergy(sumCredit(relocations))} will move to ${formatDestinations(relocations)}`}
+          title={translate("transfers-planned", {
+            energy: formatEnergy(sumCredit(relocations)),
+            chargers: formatDestinations(relocations),
+          })}
         >
           {confirmedWh > 0 &&
-            `Charge or exchange updates at any charger to send ${unconfirmedWh > 0 ? formatEnergy(confirmedWh) : "it"} off. ` +
-              `If you do that today, it is expected by ${formatDay(relocations[0].arrivalTime)}. `}
+            (unconfirmedWh > 0
+              ? `${translate("transfers-send-part", { energy: formatEnergy(confirmedWh) })} `
+              : `${translate("transfers-send-all")} `)}
+          {confirmedWh > 0 && `${translate("transfers-expected", { date: formatDay(relocations[0].arrivalTime) })} `}
           {unconfirmedWh > 0 &&
-            `Only one charger has reported ${confirmedWh > 0 ? `the other ${formatEnergy(unconfirmedWh)}` : "this credit"}. ` +
-              `It leaves when you charge or exchange updates at ${formatNames(unconfirmed.map(({ source }) => source))}, ` +
-              "or at any charger once a second one has confirmed it. "}
-          You can charge with it first, but not while it is on its way.
+            (confirmedWh > 0
+              ? `${translate("transfers-unconfirmed-part", { energy: formatEnergy(unconfirmedWh) })} `
+              : `${translate("transfers-unconfirmed-all")} `)}
+          {unconfirmedWh > 0 &&
+            `${translate("transfers-unconfirmed-hint", { chargers: formatNames(unconfirmed.map(({ source }) => source)) })} `}
+          {translate("transfers-usable")}
         </Notice>
       )}
       {awaitedRelocations.length > 0 && (
         <Notice
           kind="info"
-          title={`${formatEnergy(sumCredit(awaitedRelocations))} must first arrive at ${formatDestinations(awaitedRelocations)}`}
+          title={translate("transfers-awaited", {
+            energy: formatEnergy(sumCredit(awaitedRelocations)),
+            chargers: formatDestinations(awaitedRelocations),
+          })}
         >
-          It had left before you changed your usual chargers, and cannot be stopped. Once a charger has reported its
-          arrival, charge or exchange updates again to send it to your usual chargers.
+          {translate("transfers-awaited-hint")}
         </Notice>
       )}
     </>
@@ -60,9 +70,16 @@ export function hasUnsentCredit(): boolean {
 export function SentCreditNotice({ transfers }: { transfers: Transit[] }): VNode | null {
   if (transfers.length === 0) return null;
   return (
-    <Notice kind="info" title={`${formatEnergy(sumCredit(transfers))} sent to ${formatDestinations(transfers)}`}>
-      The app moves credit to where you charge or plan to stop. It is expected there by{" "}
-      {formatDay(Math.max(...transfers.map(({ arrivalTime }) => arrivalTime)))}.
+    <Notice
+      kind="info"
+      title={translate("transfers-sent", {
+        energy: formatEnergy(sumCredit(transfers)),
+        chargers: formatDestinations(transfers),
+      })}
+    >
+      {translate("transfers-sent-hint", {
+        date: formatDay(Math.max(...transfers.map(({ arrivalTime }) => arrivalTime))),
+      })}
     </Notice>
   );
 }

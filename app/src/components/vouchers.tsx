@@ -2,6 +2,7 @@
 
 import type { VNode } from "preact";
 import { formatEnergy } from "../format";
+import { translate } from "../languages";
 import { buildHref } from "../router";
 import { getCharger, wallet } from "../state";
 import type { Voucher } from "../types";
@@ -16,34 +17,37 @@ interface Explanation {
 }
 
 function explainVoucher({ state, charger, answer, amountWh }: Voucher): Explanation {
-  const name = charger === null ? "the charger that it names" : getCharger(charger).name;
+  const name = charger === null ? undefined : getCharger(charger).name;
   switch (state) {
     case "waiting":
-      return { kind: "info", title: "Your voucher is ready", advice: `Redeem it at ${name}. That needs no internet.` };
+      return {
+        kind: "info",
+        title: translate("vouchers-ready"),
+        advice: name ? translate("vouchers-ready-named", { name }) : translate("vouchers-ready-unnamed"),
+      };
     case "redeemed":
       return {
         kind: "success",
-        title: "Voucher redeemed",
-        advice: `It has added ${formatEnergy(amountWh)} at ${name}.`,
+        title: translate("vouchers-redeemed"),
+        advice: name
+          ? translate("vouchers-redeemed-named", { energy: formatEnergy(amountWh), name })
+          : translate("vouchers-redeemed-unnamed", { energy: formatEnergy(amountWh) }),
       };
     case "already_used":
-      return { kind: "error", title: "This voucher has been used by someone else", advice: "Ask where you bought it." };
+      return { kind: "error", title: translate("vouchers-used"), advice: translate("vouchers-ask-seller") };
     case "blocked":
-      return { kind: "error", title: "The office has blocked this voucher", advice: "Ask where you bought it." };
+      return { kind: "error", title: translate("vouchers-blocked"), advice: translate("vouchers-ask-seller") };
     case "refused":
       return {
         kind: "warning",
-        title: "The charger cannot take your voucher now",
-        advice: "It is out of service, or does not accept this phone. Your voucher is still valid.",
+        title: translate("vouchers-refused"),
+        advice: translate("vouchers-refused-hint"),
       };
     case "unknown":
       return {
         kind: "warning",
-        title: `${getCharger(answer![0]).name} does not know this voucher`,
-        advice:
-          charger === null
-            ? "Check which charger it names. If it is this one, scan the voucher's QR code instead of typing."
-            : "Exchange updates there, and try again. Your voucher is still valid.",
+        title: translate("vouchers-unknown", { name: getCharger(answer![0]).name }),
+        advice: charger === null ? translate("vouchers-unknown-scan") : translate("vouchers-unknown-retry"),
       };
   }
 }
@@ -55,13 +59,15 @@ export function VoucherNotice({ voucher, hasActions }: { voucher: Voucher; hasAc
   const charger = voucher.charger === null ? undefined : getCharger(voucher.charger);
   return (
     <Notice kind={kind} title={title}>
-      {advice} Code {voucher.code}
+      {advice} {translate("vouchers-code", { code: voucher.code })}
       {hasActions && voucher.isPending && (
         <a class="button" href={buildHref("/charge", charger?.isUsable ? { charger: charger.name } : {})}>
-          Redeem at the charger
+          {translate("vouchers-redeem")}
         </a>
       )}
-      {hasActions && voucher.state !== "redeemed" && <button onClick={remove.start}>Remove from this phone</button>}
+      {hasActions && voucher.state !== "redeemed" && (
+        <button onClick={remove.start}>{translate("vouchers-remove")}</button>
+      )}
       {remove.errorNotice}
     </Notice>
   );

@@ -1,6 +1,7 @@
 import { useSignal } from "@preact/signals";
 import type { VNode } from "preact";
 import { useEffect } from "preact/hooks";
+import { LanguageSetting } from "../components/language";
 import { useAction } from "../components/action";
 import { BackupButton } from "../components/backup";
 import { Label, LinkRow, Notice, Screen } from "../components/layout";
@@ -8,6 +9,7 @@ import { OfficeContact } from "../components/notices";
 import { OtherPhonesNotice, RevokeButton } from "../components/recovery";
 import { ReserveSetting } from "../components/reserve";
 import { formatTime, joinDetails } from "../format";
+import { translate } from "../languages";
 import { requestPersistence } from "../membership";
 import { getCharger, profile, updateProfile, wallet } from "../state";
 import { RevocationDetails } from "./revoked";
@@ -18,15 +20,18 @@ export function AccountScreen(): VNode {
   const isPersistent = useSignal(true);
   useEffect(() => void requestPersistence().then((isGranted) => (isPersistent.value = isGranted)), [isPersistent]);
   const phoneNames = account?.shared?.phones.filter((phone) => phone.state === "active").map((phone) => phone.name);
-  const title = account?.name || "Account";
+  const title = account?.name || translate("common-account");
   const membership = (
-    <p class="hint">{joinDetails(account && `Member ${account.memberId}`, account?.cooperativeName)}</p>
+    <p class="hint">
+      {joinDetails(account && translate("account-member", { member: account.memberId }), account?.cooperativeName)}
+    </p>
   );
   if (isRevoked) {
     return (
       <Screen title={title}>
         {membership}
         <RevocationDetails />
+        <LanguageSetting />
       </Screen>
     );
   }
@@ -36,52 +41,47 @@ export function AccountScreen(): VNode {
       <ul class="card">
         <LinkRow
           href="#/usual-chargers"
-          title="Your usual chargers"
+          title={translate("account-usual-chargers")}
           detail={wallet.value!.usualChargers.map((id) => getCharger(id).name).join(", ")}
         />
-        <LinkRow href="#/phones" title="Your phones" detail={phoneNames?.join(", ") ?? "Add one for another car"} />
+        <LinkRow
+          href="#/phones"
+          title={translate("common-your-phones")}
+          detail={phoneNames?.join(", ") ?? translate("account-add-phone")}
+        />
       </ul>
       <ReserveSetting />
       <section class="card padded">
-        <h2>Backup</h2>
-        <p>
-          Keep it somewhere private, away from this phone: anyone who has the file can spend your credit. An old backup
-          still gets all your credit back, unless you have used a new code or locked out other phones since.
-        </p>
-        {!isPersistent.value && (
-          <Notice kind="warning">
-            Your browser may clear this app's data when space runs low. Add the app to your home screen, and keep a
-            backup.
-          </Notice>
-        )}
+        <h2>{translate("account-backup")}</h2>
+        <p>{translate("account-backup-hint")}</p>
+        {!isPersistent.value && <Notice kind="warning">{translate("account-not-persistent")}</Notice>}
         <BackupButton isPrimary />
-        <p class="hint">{backupTime ? `Last saved ${formatTime(backupTime)}` : "You have no backup yet."}</p>
+        <p class="hint">
+          {backupTime
+            ? translate("account-backup-time", { time: formatTime(backupTime) })
+            : translate("account-no-backup")}
+        </p>
       </section>
       {otherPhones === "revoked" && <OtherPhonesNotice />}
       <section class="card padded">
-        <h2>Lost a phone or a backup?</h2>
-        <p>Whoever has it can spend your credit until you lock it out. That needs internet and your recovery code.</p>
+        <h2>{translate("account-lost")}</h2>
+        <p>{translate("account-lost-hint")}</p>
         <RevokeButton />
         <a class="button" href="#/join">
-          Enter a new invitation code
+          {translate("common-new-invitation")}
         </a>
       </section>
       <section class="card padded">
-        <h2>Carrying updates</h2>
-        <p>
-          Members' phones carry the chargers' records between the valleys. Other drivers' payments are encrypted, and so
-          are yours on their phones.
-        </p>
-        <p class="hint">Exchanges with this phone: {carriedContactCount ?? 0}</p>
+        <h2>{translate("account-relay")}</h2>
+        <p>{translate("account-relay-hint")}</p>
+        <p class="hint">{translate("account-relay-count", { count: carriedContactCount ?? 0 })}</p>
         <label class="row">
-          <Label
-            title="Pass them to the office too"
-            detail="Up to 2 MB of internet data after a stop, or every 6 hours while open"
-          />
+          <Label title={translate("account-relay-office")} detail={translate("account-relay-office-hint")} />
           <input type="checkbox" checked={!isOfficeRelayDisabled} onChange={toggleRelay.start} />
         </label>
         {toggleRelay.errorNotice}
       </section>
+      <LanguageSetting />
       <OfficeContact />
     </Screen>
   );

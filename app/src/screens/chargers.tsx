@@ -4,18 +4,20 @@ import { signal } from "@preact/signals";
 import { MapPinOff, Navigation, Route, Zap } from "lucide-preact";
 import type { VNode } from "preact";
 import { useEffect, useRef } from "preact/hooks";
-import { ChargerSearch, CreditList, CreditRow, formatArrival, TransitList } from "../components/chargers";
+import { ChargerSearch, CreditList, CreditRow, TransitList } from "../components/chargers";
 import { EmptyState, Notice, Screen } from "../components/layout";
 import { OfficeContact } from "../components/notices";
 import { ChargerPrices } from "../components/prices";
 import { RelayButton } from "../components/relay";
 import { ReserveRow } from "../components/reserve";
-import { formatEnergy, formatValue, joinDetails } from "../format";
+import { formatDay, formatEnergy, formatValue, joinDetails } from "../format";
+import { ELEMENT, embedElement, translate } from "../languages";
 import { buildHref, route } from "../router";
+import { currentTime } from "../sessions";
 import { chargers, findCharger, strandedCredit, sumCredit, wallet } from "../state";
-import type { Charger } from "../types";
+import type { Charger, Transit } from "../types";
 
-const view = signal<"List" | "Map">("List");
+const view = signal<"list" | "map">("list");
 
 function ChargerMap(): VNode {
   const container = useRef<HTMLDivElement>(null);
@@ -25,15 +27,15 @@ function ChargerMap(): VNode {
   }, []);
   if (!chargers.value.some((charger) => charger.position && charger.isUsable)) {
     return (
-      <EmptyState Icon={MapPinOff} title="No map">
-        The cooperative has not published where its chargers stand.
+      <EmptyState Icon={MapPinOff} title={translate("chargers-no-map")}>
+        {translate("chargers-no-map-hint")}
       </EmptyState>
     );
   }
   return (
     <>
-      <div class="map" ref={container} role="group" aria-label="Map of chargers. The list has the same chargers." />
-      <p class="hint">Large green dots have your credit. Tap any dot for details.</p>
+      <div class="map" ref={container} role="group" aria-label={translate("chargers-map-label")} />
+      <p class="hint">{translate("chargers-map-hint")}</p>
     </>
   );
 }
@@ -45,7 +47,7 @@ function CreditOverview(): VNode {
     <>
       {available.length > 0 && (
         <>
-          <h2>Ready to use</h2>
+          <h2>{translate("chargers-ready")}</h2>
           <CreditList credits={available} />
         </>
       )}
@@ -53,17 +55,19 @@ function CreditOverview(): VNode {
       <ReserveRow />
       {replaceable.length > 0 && (
         <>
-          <h2>Being replaced by the office</h2>
+          <h2>{translate("chargers-being-replaced")}</h2>
           <CreditList credits={replaceable} />
         </>
       )}
       {inDoubt.length > 0 && (
         <>
-          <h2>In doubt</h2>
+          <h2>{translate("chargers-in-doubt")}</h2>
           <CreditList credits={inDoubt} />
           <p class="hint">
-            The charger's records leave open whether this was spent, so it does not come back by itself. Ask the office
-            to make it good. What it gives you is listed under <a href="#/top-up">Add credit</a>.
+            {embedElement(
+              translate("chargers-in-doubt-hint", { element: ELEMENT }),
+              <a href="#/top-up">{translate("common-add-credit")}</a>,
+            )}
           </p>
           <OfficeContact />
         </>
@@ -79,21 +83,28 @@ export function ChargersScreen(): VNode {
   );
   const hasCredit = available.length + inTransit.length + stranded.length + reserveWh > 0;
   return (
-    <Screen title="Chargers">
+    <Screen title={translate("common-chargers")}>
       <div class="segments">
-        {(["List", "Map"] as const).map((name) => (
+        {(["list", "map"] as const).map((name) => (
           <button key={name} aria-pressed={view.value === name} onClick={() => (view.value = name)}>
-            {name}
+            {name === "list" ? translate("chargers-list") : translate("chargers-map")}
           </button>
         ))}
       </div>
-      {view.value === "Map" ? (
+      {view.value === "map" ? (
         <ChargerMap />
       ) : (
         <ChargerSearch renderRow={renderRow}>{hasCredit && <CreditOverview />}</ChargerSearch>
       )}
     </Screen>
   );
+}
+
+function describeTransit({ amountWh, arrivalTime }: Transit): string {
+  const [energy, date] = [formatEnergy(amountWh), formatDay(arrivalTime)];
+  return arrivalTime > currentTime.value
+    ? translate("chargers-more-expected", { energy, date })
+    : translate("chargers-more-overdue", { energy, date });
 }
 
 export function ChargerScreen(): VNode {
@@ -104,16 +115,16 @@ export function ChargerScreen(): VNode {
   if (!charger.isUsable) {
     return (
       <Screen title={charger.name} backHref="#/chargers">
-        <Notice kind="warning" title="This charger has been taken out of use">
-          The office replaces the credit that you had here, unless it is in doubt. The app collects it by itself.
+        <Notice kind="warning" title={translate("chargers-retired")}>
+          {translate("chargers-retired-hint")}
         </Notice>
       </Screen>
     );
   }
   return (
     <Screen title={charger.name} backHref="#/chargers">
-      <section class="hero" aria-label="Credit here">
-        <p>{joinDetails(charger.valley, "ready to use here")}</p>
+      <section class="hero" aria-label={translate("chargers-credit-here")}>
+        <p>{joinDetails(charger.valley, translate("chargers-ready-here"))}</p>
         <p class="figure">{formatEnergy(availableWh)}</p>
         <p class="headline">{formatValue(availableWh)}</p>
       </section>
@@ -122,20 +133,20 @@ export function ChargerScreen(): VNode {
         .filter((transit) => transit.charger === charger.id)
         .map((transit, index) => (
           <Notice key={index} kind="info">
-            {formatEnergy(transit.amountWh)} more is {formatArrival(transit)}.
+            {describeTransit(transit)}
           </Notice>
         ))}
       <a class="button primary" href={buildHref("/charge", { charger: charger.name })}>
-        <Zap /> Charge here
+        <Zap /> {translate("chargers-charge-here")}
       </a>
       {!wallet.value!.isGuest && (
         <a class="button" href={buildHref("/plan", { charger: charger.name })}>
-          <Route /> Plan a stop here
+          <Route /> {translate("chargers-plan-here")}
         </a>
       )}
       {charger.position && (
         <a class="button" href={`geo:${charger.position.map((degrees) => degrees.toFixed(5)).join(",")}`}>
-          <Navigation /> Open in your map app
+          <Navigation /> {translate("chargers-open-map")}
         </a>
       )}
       <RelayButton charger={charger.id} />

@@ -3,7 +3,9 @@ import type { VNode } from "preact";
 import { hasBrowserFeatures } from "../browser-features";
 import { useAction } from "../components/action";
 import { EmptyState, Notice, Screen } from "../components/layout";
-import { AppError, describeError, hasCode } from "../errors";
+import { describeError } from "../error-messages";
+import { AppError, hasCode } from "../errors";
+import { translate } from "../languages";
 import { replaceRoute } from "../router";
 import { worker } from "../state";
 
@@ -15,30 +17,28 @@ function restartApp(): void {
 export function FailureScreen({ error }: { error: unknown }): VNode {
   const isOpenElsewhere = hasCode(error, "OpenElsewhere");
   const reset = useAction(async () => {
-    if (confirm("Delete the app's data on this phone? You will need your backup or a new code.")) {
+    if (confirm(translate("failure-confirm-reset"))) {
       await worker.deleteWallet().then(restartApp);
     }
   });
   return (
-    <Screen title={isOpenElsewhere ? "Cowbridge" : "The app cannot start"}>
+    <Screen title={isOpenElsewhere ? "Cowbridge" : translate("failure-title")}>
       {isOpenElsewhere ? (
-        <EmptyState Icon={AppWindow} title="Open in another window">
-          The app runs in one window at a time, so that nothing is paid twice.
+        <EmptyState Icon={AppWindow} title={translate("failure-other-window")}>
+          {translate("failure-other-window-hint")}
         </EmptyState>
       ) : (
         <>
           <Notice kind="error">
             {describeError(hasBrowserFeatures() ? error : new AppError("UnsupportedBrowser"))}
           </Notice>
-          <p>
-            Your credit is not lost. Your backup, or a new invitation code from the office, gets it back on any phone.
-          </p>
+          <p>{translate("failure-credit-safe")}</p>
         </>
       )}
       <button class="primary" onClick={restartApp}>
-        {isOpenElsewhere ? "Use it here" : "Try again"}
+        {isOpenElsewhere ? translate("failure-use-here") : translate("common-retry")}
       </button>
-      {hasCode(error, "WalletDamaged") && <button onClick={reset.start}>Set this phone up again</button>}
+      {hasCode(error, "WalletDamaged") && <button onClick={reset.start}>{translate("failure-reset")}</button>}
       {reset.errorNotice}
     </Screen>
   );

@@ -1,30 +1,34 @@
 import type { VNode } from "preact";
 import { BackupButton } from "../components/backup";
+import { LanguageSetting } from "../components/language";
 import { LinkRow, Screen } from "../components/layout";
 import { OfficeContact } from "../components/notices";
 import { formatTime } from "../format";
+import { translate } from "../languages";
 import { profile } from "../state";
 
 export function GuestAccountScreen(): VNode {
   const { backupTime } = profile.value;
   return (
-    <Screen title="Guest">
-      <p>Your credit comes from vouchers. It stays at each voucher's charger, and does not expire.</p>
+    <Screen title={translate("guest-account-title")}>
+      <p>{translate("guest-account-hint")}</p>
       <ul class="card">
-        <LinkRow href="#/voucher" title="Your vouchers" />
+        <LinkRow href="#/voucher" title={translate("guest-account-vouchers")} />
       </ul>
       <section class="card padded">
-        <h2>Backup</h2>
-        <p>
-          The office does not know who you are. If you lose this phone or its data, only a backup brings your credit
-          back. Anyone who has the file can spend it.
-        </p>
+        <h2>{translate("account-backup")}</h2>
+        <p>{translate("guest-account-backup-hint")}</p>
         <BackupButton isPrimary />
-        <p class="hint">{backupTime ? `Last saved ${formatTime(backupTime)}` : "You have no backup yet."}</p>
+        <p class="hint">
+          {backupTime
+            ? translate("account-backup-time", { time: formatTime(backupTime) })
+            : translate("account-no-backup")}
+        </p>
       </section>
       <a class="button" href="#/join">
-        Join as a member
+        {translate("guest-account-join")}
       </a>
+      <LanguageSetting />
       <OfficeContact />
     </Screen>
   );

@@ -8,6 +8,7 @@ import { ReserveRow } from "../components/reserve";
 import { RelocationNotices } from "../components/transfers";
 import { PendingVoucherNotices } from "../components/vouchers";
 import { formatBalanceValue, formatEnergy, formatTime, joinDetails } from "../format";
+import { translate } from "../languages";
 import { runningReceipts } from "../sessions";
 import { formatReceiptKey, profile, strandedCredit, sumCredit, wallet } from "../state";
 import { SessionRow } from "./session";
@@ -19,26 +20,27 @@ export function HomeScreen(): VNode {
   const { replaceable, inDoubt } = strandedCredit.value;
   const updateTime = Math.max(reportTime ?? 0, profile.value.officeTime ?? 0);
   return (
-    <Screen title="Your credit">
-      <section class="hero" aria-label="Balance">
+    <Screen title={translate("common-your-credit")}>
+      <section class="hero" aria-label={translate("common-balance")}>
         <p class="figure">{formatEnergy(totalWh)}</p>
         <p class="headline">{formatBalanceValue()}</p>
         <p>
           {joinDetails(
-            inTransit.length > 0 && `${formatEnergy(sumCredit(inTransit))} on its way`,
-            reserveWh > 0 && `${formatEnergy(reserveWh)} at the office`,
-            replaceable.length > 0 && `${formatEnergy(sumCredit(replaceable))} being replaced`,
-            inDoubt.length > 0 && `${formatEnergy(sumCredit(inDoubt))} in doubt (see Chargers)`,
-            debts.length > 0 && `an advance of ${formatEnergy(sumCredit(debts))} is deducted`,
-            updateTime > 0 && `as of ${formatTime(updateTime)}`,
+            inTransit.length > 0 && translate("common-in-transit", { energy: formatEnergy(sumCredit(inTransit)) }),
+            reserveWh > 0 && translate("home-at-office", { energy: formatEnergy(reserveWh) }),
+            replaceable.length > 0 &&
+              translate("home-being-replaced", { energy: formatEnergy(sumCredit(replaceable)) }),
+            inDoubt.length > 0 && translate("home-in-doubt", { energy: formatEnergy(sumCredit(inDoubt)) }),
+            debts.length > 0 && translate("home-advance", { energy: formatEnergy(sumCredit(debts)) }),
+            updateTime > 0 && translate("home-update-time", { time: formatTime(updateTime) }),
           )}
         </p>
         <div class="actions">
           <a class="button accent" href="#/scan">
-            <Zap /> Charge
+            <Zap /> {translate("common-charge")}
           </a>
           <a class="button" href="#/top-up">
-            <Plus /> Add credit
+            <Plus /> {translate("common-add-credit")}
           </a>
         </div>
       </section>
@@ -51,27 +53,29 @@ export function HomeScreen(): VNode {
       {available.length > 0 ? (
         <>
           <div class="heading">
-            <h2>Ready to use at</h2>
-            {available.length > SHOWN_CHARGER_COUNT && <a href="#/chargers">All {available.length} chargers</a>}
+            <h2>{translate("home-ready")}</h2>
+            {available.length > SHOWN_CHARGER_COUNT && (
+              <a href="#/chargers">{translate("home-all-chargers", { count: available.length })}</a>
+            )}
           </div>
           <CreditList credits={available.slice(0, SHOWN_CHARGER_COUNT)} />
         </>
       ) : (
-        <EmptyState Icon={Wallet} title="No credit ready to use">
+        <EmptyState Icon={Wallet} title={translate("home-no-credit")}>
           {inTransit.length > 0
-            ? "Your credit is on its way. New credit can be used at once."
+            ? translate("home-no-credit-in-transit")
             : reserveWh > 0
-              ? "Your credit is at the office. Plan a stop, or open the app with internet at a charger."
+              ? translate("home-no-credit-reserve")
               : isGuest
-                ? "Buy a voucher, and redeem it at its charger."
-                : "Add credit by bank transfer. It appears here by itself."}
+                ? translate("home-no-credit-guest")
+                : translate("home-no-credit-member")}
         </EmptyState>
       )}
       <TransitList transits={inTransit} />
       <ReserveRow />
       <MaintenanceNotices />
-      <h2>Passing a charger?</h2>
-      <p class="hint">Join its Wi-Fi and exchange updates. It is free, and gets payments confirmed sooner.</p>
+      <h2>{translate("home-passing")}</h2>
+      <p class="hint">{translate("home-passing-hint")}</p>
       <RelayButton />
     </Screen>
   );

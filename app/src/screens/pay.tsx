@@ -14,7 +14,8 @@ import { SendReserveButton } from "../components/reserve";
 import { hasUnsentCredit } from "../components/transfers";
 import { VoucherAnswers } from "../components/vouchers";
 import { AppError } from "../errors";
-import { formatDay, formatEnergy, joinDetails } from "../format";
+import { formatDay, formatEnergy, formatInputKwh, joinDetails } from "../format";
+import { translate } from "../languages";
 import { BASE_RATE, computeAuthorizationWh, computeEnergyWh, computeLimitWh } from "../rates";
 import { replaceRoute, route } from "../router";
 import { currentTime, hasUnansweredPayment, runningReceipts, unseenReceipts } from "../sessions";
@@ -40,7 +41,7 @@ function PricedPaymentForm(props: PaymentProps): VNode {
   if (prices) return <PaymentForm {...props} prices={prices} />;
   return (
     <Screen title={props.charger.name} backHref="#/">
-      <Spinner>Connecting to the charger…</Spinner>
+      <Spinner>{translate("pay-connecting")}</Spinner>
     </Screen>
   );
 }
@@ -58,7 +59,7 @@ function PaymentForm(props: PaymentProps & { prices: ConnectorPrice[] }): VNode 
   const price = listedPrice && { ...listedPrice, rate: askedRate ?? listedPrice.rate };
   const rate = price?.rate ?? BASE_RATE;
   const suggestedWh = Math.max(receipts.value[0] ? computeLimitWh(receipts.value[0]) : 0, DEFAULT_AMOUNT_WH);
-  const kwh = useSignal(String(Math.min(suggestedWh, computeEnergyWh({ rate }, availableWh) || suggestedWh) / 1000));
+  const kwh = useSignal(formatInputKwh(Math.min(suggestedWh, computeEnergyWh({ rate }, availableWh) || suggestedWh)));
   const refusedOutcome = useSignal<Outcome | undefined>(undefined);
   useEffect(() => {
     void worker.setPaymentImminent(!refusedOutcome.value);
@@ -90,23 +91,27 @@ function PaymentForm(props: PaymentProps & { prices: ConnectorPrice[] }): VNode 
   return (
     <Screen title={charger.name} backHref="#/">
       <p class="connected">
-        <Wifi size={18} /> {joinDetails("Connected", hasReport && `${formatEnergy(availableWh)} ready here`)}
+        <Wifi size={18} />{" "}
+        {joinDetails(
+          translate("pay-connected"),
+          hasReport && translate("pay-ready", { energy: formatEnergy(availableWh) }),
+        )}
       </p>
       <VoucherAnswers charger={charger.id} codes={voucherCodes} />
       {!hasReport && wallet.value!.isGuest && (
-        <Notice kind="info" title="You have no credit at this charger">
-          <a href="#/voucher">Add a voucher that names it.</a>
+        <Notice kind="info" title={translate("common-no-credit-here")}>
+          <a href="#/voucher">{translate("pay-add-voucher")}</a>
         </Notice>
       )}
       {!hasReport && !wallet.value!.isGuest && (
-        <Notice kind="warning" title="The charger has confirmed no credit">
-          It does not accept this phone, or is out of use. Try to pay to learn which: a refusal costs nothing.
+        <Notice kind="warning" title={translate("pay-no-report")}>
+          {translate("pay-no-report-hint")}
         </Notice>
       )}
       <form onSubmit={pay.start}>
-        <AmountField label="Charge up to" kwh={kwh} rate={rate} />
+        <AmountField label={translate("pay-amount")} kwh={kwh} rate={rate} />
         <label class="card row">
-          <Label title="Connector number" detail="As on the label" />
+          <Label title={translate("pay-connector")} detail={translate("pay-connector-hint")} />
           <input
             inputMode="numeric"
             autocomplete="off"
@@ -116,40 +121,29 @@ function PaymentForm(props: PaymentProps & { prices: ConnectorPrice[] }): VNode 
         </label>
         {price && <PurchasePrice price={price} debitWh={debitWh} />}
         {askedRate && !pay.isRunning && (
-          <Notice kind="warning" title="The price is higher than the app showed">
-            You have paid nothing. The price has changed, or the clocks of your phone and the charger differ. Check the
-            price above, and pay again if you accept it.
+          <Notice kind="warning" title={translate("pay-price-higher")}>
+            {translate("pay-price-higher-hint")}
           </Notice>
         )}
-        {connectorNumber === undefined && <Notice kind="info">Type the connector's number, such as 1 or 2.</Notice>}
+        {connectorNumber === undefined && <Notice kind="info">{translate("pay-connector-missing")}</Notice>}
         {laterStops[0] && debitWh > availableWh - keptWh && !pay.isRunning && (
           <Notice kind="warning">
-            This uses some of the {formatEnergy(keptWh)} that is kept here for {formatDay(laterStops[0].stopTime!)}.
-            Check Trips afterwards.
+            {translate("pay-uses-planned", { energy: formatEnergy(keptWh), date: formatDay(laterStops[0].stopTime!) })}
           </Notice>
         )}
         {inTransitWh > 0 && debitWh > availableWh && !pay.isRunning && (
-          <Notice kind="info">
-            {formatEnergy(inTransitWh)} is on its way here. Your phone may be bringing it, so try to pay: a refusal
-            costs nothing.
-          </Notice>
+          <Notice kind="info">{translate("pay-in-transit", { energy: formatEnergy(inTransitWh) })}</Notice>
         )}
         {debitWh > availableWh && !pay.isRunning && !wallet.value!.isGuest && (
-          <Notice kind="warning">
-            That is more than you have at this charger. You get what is here, and more only if it can give an advance.
-          </Notice>
+          <Notice kind="warning">{translate("pay-exceeds-credit")}</Notice>
         )}
         {!pay.isRunning && <SendReserveButton charger={charger.id} amountWh={debitWh} />}
-        {hasUnsentCredit() && !pay.isRunning && (
-          <Notice kind="info">
-            You pay first. The app then sends credit on to your planned stops and usual chargers.
-          </Notice>
-        )}
+        {hasUnsentCredit() && !pay.isRunning && <Notice kind="info">{translate("pay-pay-first")}</Notice>}
         {pay.errorNotice}
         <button class="primary" disabled={pay.isRunning || isUnconfirmed || !purchase || (askedRate && !price)}>
-          <Zap /> {pay.isRunning ? "Paying…" : "Pay and start"}
+          <Zap /> {pay.isRunning ? translate("pay-paying") : translate("pay-start")}
         </button>
-        <p class="hint">You can stop at any time. What you do not use returns to your credit.</p>
+        <p class="hint">{translate("pay-hint")}</p>
       </form>
       {!pay.isRunning && <UnconfirmedPayments />}
     </Screen>
@@ -159,13 +153,13 @@ function PaymentForm(props: PaymentProps & { prices: ConnectorPrice[] }): VNode 
 function SecondPaymentPrompt(props: { charger: Charger; sessions: Receipt[]; onConfirm: () => void }): VNode {
   return (
     <Screen title={props.charger.name} backHref="#/">
-      <Notice kind="warning" title="You have already paid here">
-        Pay again only to charge another car at the same time.
+      <Notice kind="warning" title={translate("pay-already-paid")}>
+        {translate("pay-already-paid-hint")}
       </Notice>
       {props.sessions.map((receipt) => (
         <SessionRow key={receipt.sequence} receipt={receipt} />
       ))}
-      <button onClick={props.onConfirm}>Pay for another car</button>
+      <button onClick={props.onConfirm}>{translate("pay-another-car")}</button>
     </Screen>
   );
 }
@@ -204,13 +198,13 @@ export function PayScreen(): VNode {
       />
     );
   return (
-    <Screen title={name ?? "Charge"} backHref="#/">
-      {connect.errorNotice ?? <Spinner>Connecting to the charger…</Spinner>}
+    <Screen title={name ?? translate("common-charge")} backHref="#/">
+      {connect.errorNotice ?? <Spinner>{translate("pay-connecting")}</Spinner>}
       {connect.errorNotice && <UnconfirmedPayments />}
       <ConnectionSteps />
       {connect.errorNotice && (
         <button class="primary" onClick={connect.start}>
-          Try again
+          {translate("common-retry")}
         </button>
       )}
     </Screen>

@@ -9,6 +9,7 @@ import { OfficeContact } from "../components/notices";
 import { RecoveryCodeInput } from "../components/recovery";
 import { AppError } from "../errors";
 import { formatDate, formatMoney, joinDetails } from "../format";
+import { translate } from "../languages";
 import { invitePhone, type PhoneInvitation } from "../membership";
 import { syncInBackground } from "../office";
 import { profile } from "../state";
@@ -17,30 +18,34 @@ import type { PhoneRow, PhoneState, SharedAccount } from "../types/office";
 
 /** As in `crates/office/treasury/src/phones`. */
 const MAX_NAME_LENGTH = 40;
-const STATE_TEXTS: Record<PhoneState, string | undefined> = {
-  active: undefined,
-  blocked: "Blocked",
-  removed: "Removed; its credit will return",
-  closed: "Removed; its credit will return",
-};
+function getStateTexts(): Record<PhoneState, string | undefined> {
+  return {
+    active: undefined,
+    blocked: translate("phones-blocked"),
+    removed: translate("phones-removed"),
+    closed: translate("phones-removed"),
+  };
+}
 
 function describeLimit({ monthly_limit_minor: limitMinor, drawn_minor: drawnMinor }: PhoneRow): string {
-  const limit = limitMinor === null ? "" : ` of ${formatMoney(limitMinor)}`;
-  return `${formatMoney(drawnMinor)}${limit} received this month`;
+  const amount = formatMoney(drawnMinor);
+  if (limitMinor === null) return translate("phones-received", { amount });
+  const limit = formatMoney(limitMinor);
+  return translate("phones-received-of-limit", { amount, limit });
 }
 
 function PhoneList({ shared, driver }: { shared: SharedAccount; driver?: number }): VNode {
   const phones = shared.phones.filter((phone) => phone.state !== "closed" || phone.credit_minor > 0);
   return (
     <>
-      <ul class="card" aria-label="Phones">
+      <ul class="card" aria-label={translate("phones-list")}>
         {phones.map((phone) => (
           <li class="row" key={phone.driver}>
             <Label
               title={phone.name}
               detail={joinDetails(
-                phone.driver === driver && "This phone",
-                STATE_TEXTS[phone.state] ?? describeLimit(phone),
+                phone.driver === driver && translate("phones-this-phone"),
+                getStateTexts()[phone.state] ?? describeLimit(phone),
               )}
             />
             <strong>{formatMoney(phone.credit_minor)}</strong>
@@ -48,16 +53,19 @@ function PhoneList({ shared, driver }: { shared: SharedAccount; driver?: number 
         ))}
         {shared.invitations.map((invitation) => (
           <li class="row" key={invitation.name}>
-            <Label title={invitation.name} detail={`Invited until ${formatDate(invitation.expiry_time)}`} />
+            <Label
+              title={invitation.name}
+              detail={translate("phones-invited", { date: formatDate(invitation.expiry_time) })}
+            />
           </li>
         ))}
       </ul>
       <p>
         {shared.balance_minor < 0
-          ? `You owe ${formatMoney(-shared.balance_minor)}, which your next payment repays.`
-          : `Waiting at the office: ${formatMoney(shared.balance_minor)}.`}
+          ? translate("phones-debt", { amount: formatMoney(-shared.balance_minor) })
+          : translate("phones-balance", { amount: formatMoney(shared.balance_minor) })}
       </p>
-      <p class="hint">The office learns of sessions some days late, so a phone may have less credit than this.</p>
+      <p class="hint">{translate("phones-delay")}</p>
     </>
   );
 }
@@ -76,8 +84,8 @@ function InvitationForm(): VNode {
   });
   return (
     <form class="card padded" onSubmit={invite.start}>
-      <h2>Add a phone</h2>
-      <label for={nameId}>Name of the phone</label>
+      <h2>{translate("phones-add")}</h2>
+      <label for={nameId}>{translate("phones-name")}</label>
       <input
         id={nameId}
         required
@@ -85,7 +93,7 @@ function InvitationForm(): VNode {
         value={name}
         onInput={(event) => (name.value = event.currentTarget.value)}
       />
-      <label for={limitId}>Monthly limit in {profile.value.account!.currency} (optional)</label>
+      <label for={limitId}>{translate("phones-limit", { currency: profile.value.account!.currency })}</label>
       <input
         id={limitId}
         inputMode="decimal"
@@ -95,13 +103,12 @@ function InvitationForm(): VNode {
       <RecoveryCodeInput code={recoveryCode} />
       {invite.errorNotice}
       <button class="primary" disabled={invite.isRunning}>
-        Get a code
+        {translate("phones-get-code")}
       </button>
       {invitation.value && (
-        <Notice kind="success" title={`Code for ${invitation.value.name}`}>
+        <Notice kind="success" title={translate("phones-code", { name: invitation.value.name })}>
           <p class="code">{invitation.value.code}</p>
-          Open {location.host} on the other phone, and enter this code. It works once, until{" "}
-          {formatDate(invitation.value.expiry_time)}. Whoever has it gets a share of your payments.
+          {translate("phones-code-hint", { host: location.host, date: formatDate(invitation.value.expiry_time) })}
         </Notice>
       )}
     </form>
@@ -114,16 +121,13 @@ export function PhonesScreen(): VNode {
     (phone) => phone.driver === account.driver && phone.monthly_limit_minor !== null,
   );
   return (
-    <Screen title="Your phones" backHref="#/account">
-      <p>
-        Several phones can share your payment reference and your statement. Each has its own credit: a payment goes to
-        those that have least, as far as their monthly limits allow.
-      </p>
+    <Screen title={translate("common-your-phones")} backHref="#/account">
+      <p>{translate("phones-explanation")}</p>
       {account?.shared && <PhoneList shared={account.shared} driver={account.driver} />}
-      {!account && <Notice kind="info">Connect to the internet once to see your phones.</Notice>}
-      {hasLimit && <Notice kind="info">This phone has a monthly limit, so it cannot add others.</Notice>}
+      {!account && <Notice kind="info">{translate("phones-offline")}</Notice>}
+      {hasLimit && <Notice kind="info">{translate("phones-limited")}</Notice>}
       {account && !hasLimit && <InvitationForm />}
-      <p class="hint">To change a limit, or to block, replace or remove a phone, ask the office.</p>
+      <p class="hint">{translate("phones-ask-office")}</p>
       <OfficeContact />
     </Screen>
   );

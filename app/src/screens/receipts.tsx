@@ -9,6 +9,7 @@ import { RecoveryHint } from "../components/recovery";
 import { RelayStatus } from "../components/relay";
 import { PurchaseTransfersNotice } from "../components/transfers";
 import { formatCost, formatDate, formatDay, formatEnergy, joinDetails } from "../format";
+import { translate } from "../languages";
 import { computeEnergyWh, computeLimitWh } from "../rates";
 import {
   buildReceiptSection,
@@ -18,7 +19,7 @@ import {
   printDocument,
   saveDocument,
   type Section,
-  STATUS_LABELS,
+  getStatusLabels,
 } from "../receipt-document";
 import { buildHref, route } from "../router";
 import { formatSessionState, formatSessionTitle, runningReceipts } from "../sessions";
@@ -29,13 +30,15 @@ const PAGE_RECEIPT_COUNT = 50;
 
 function ReceiptRow({ receipt }: { receipt: BookedReceipt }): VNode {
   const energy = formatEnergy(computeEnergyWh(receipt, receipt.deliveredWh ?? receipt.paidWh));
-  const status = runningReceipts.value.includes(receipt) ? formatSessionState(receipt) : STATUS_LABELS[receipt.status];
+  const status = runningReceipts.value.includes(receipt)
+    ? formatSessionState(receipt)
+    : getStatusLabels()[receipt.status];
   return (
     <LinkRow
       href={buildHref("/receipt", { id: formatReceiptKey(receipt) })}
       title={getCharger(receipt.charger).name}
       detail={joinDetails(formatDay(receipt.time), status)}
-      amount={receipt.deliveredWh === null ? `up to ${energy}` : energy}
+      amount={receipt.deliveredWh === null ? translate("receipts-up-to", { energy }) : energy}
       amountDetail={formatCost(receipt)}
     />
   );
@@ -45,7 +48,7 @@ function DocumentButtons(props: { saveLabel: string; fileName: string; listSecti
   return (
     <>
       <button onClick={() => printDocument(props.listSections())}>
-        <Printer /> Print or save as PDF
+        <Printer /> {translate("receipts-print")}
       </button>
       <button onClick={() => saveDocument(props.fileName, props.listSections())}>
         <Download /> {props.saveLabel}
@@ -76,17 +79,20 @@ function ReceiptList(): VNode {
   const endTime = parseLocalTime(lastDate.value, "23:59:59") ?? storedReceipts.value[0]!.time;
   const selected = storedReceipts.value.filter(({ time }) => startTime <= time && time <= endTime);
   const listSections = (): Section[] => [
-    { title: `Charging from ${formatDate(startTime)} to ${formatDate(endTime)}`, fields: listTotalFields(selected) },
+    {
+      title: translate("receipts-range", { start: formatDate(startTime), end: formatDate(endTime) }),
+      fields: listTotalFields(selected),
+    },
     ...selected.map(buildReceiptSection).reverse(),
   ];
   return (
     <>
       <div class="date-range">
-        <DateField label="From" date={firstDate} />
-        <DateField label="Until" date={lastDate} />
+        <DateField label={translate("receipts-from")} date={firstDate} />
+        <DateField label={translate("receipts-until")} date={lastDate} />
       </div>
       {selected.length === 0 ? (
-        <Notice kind="info">You have no receipts between these dates.</Notice>
+        <Notice kind="info">{translate("receipts-none-in-range")}</Notice>
       ) : (
         <>
           <ul class="card">
@@ -95,11 +101,15 @@ function ReceiptList(): VNode {
             ))}
           </ul>
           {selected.length > shownCount.value && (
-            <button onClick={() => (shownCount.value += PAGE_RECEIPT_COUNT)}>Show older receipts</button>
+            <button onClick={() => (shownCount.value += PAGE_RECEIPT_COUNT)}>{translate("receipts-show-older")}</button>
           )}
           <FieldList fields={listTotalFields(selected)} />
           <DocumentButtons
-            saveLabel={selected.length < storedReceipts.value.length ? "Save these receipts" : "Save all receipts"}
+            saveLabel={
+              selected.length < storedReceipts.value.length
+                ? translate("receipts-save-selected")
+                : translate("receipts-save-all")
+            }
             fileName="cowbridge-receipts"
             listSections={listSections}
           />
@@ -114,10 +124,10 @@ function DeferredReceiptNotice(): VNode {
   const store = useAction(() => updateProfile({}));
   return (
     <>
-      <Notice kind="warning" title="Your phone has no room for a receipt">
-        The payment went through, and the charger keeps its receipt. Free some space to get it.
+      <Notice kind="warning" title={translate("receipts-deferred")}>
+        {translate("receipts-deferred-hint")}
         <button onClick={store.start} disabled={store.isRunning}>
-          Get the receipt
+          {translate("receipts-get")}
         </button>
       </Notice>
       {store.errorNotice}
@@ -127,12 +137,12 @@ function DeferredReceiptNotice(): VNode {
 
 export function ReceiptsScreen(): VNode {
   return (
-    <Screen title="Receipts">
+    <Screen title={translate("common-receipts")}>
       <RecoveryHint />
       {storedReceipts.value.length < receipts.value.length && <DeferredReceiptNotice />}
       {storedReceipts.value.length === 0 ? (
-        <EmptyState Icon={ReceiptText} title="No receipts yet">
-          You get one each time you charge.
+        <EmptyState Icon={ReceiptText} title={translate("receipts-none")}>
+          {translate("receipts-none-hint")}
         </EmptyState>
       ) : (
         <ReceiptList />
@@ -145,15 +155,15 @@ function CostPanel({ receipt }: { receipt: BookedReceipt }): VNode {
   const paidWh = computeLimitWh(receipt);
   const deliveredWh = receipt.deliveredWh === null ? null : computeEnergyWh(receipt, receipt.deliveredWh);
   return (
-    <section class="hero" aria-label="Cost">
-      <p>{deliveredWh === null ? "This session cost at most" : "This session cost"}</p>
+    <section class="hero" aria-label={translate("common-cost")}>
+      <p>{deliveredWh === null ? translate("receipts-maximum-cost") : translate("receipts-cost")}</p>
       <p class="figure">{formatCost(receipt) || formatEnergy(deliveredWh ?? paidWh)}</p>
       <p>
         {deliveredWh === null
-          ? "You will see the exact amount after one of your next stops."
+          ? translate("receipts-amount-later")
           : joinDetails(
-              `${formatEnergy(deliveredWh)} charged`,
-              deliveredWh < paidWh && `${formatEnergy(paidWh - deliveredWh)} returned`,
+              translate("receipts-charged", { energy: formatEnergy(deliveredWh) }),
+              deliveredWh < paidWh && translate("receipts-returned", { energy: formatEnergy(paidWh - deliveredWh) }),
             )}
       </p>
     </section>
@@ -174,30 +184,24 @@ export function ReceiptScreen(): VNode {
     );
   }
   return (
-    <Screen title={isRunning ? formatSessionTitle(receipt) : "Receipt"} backHref="#/receipts">
+    <Screen title={isRunning ? formatSessionTitle(receipt) : translate("receipts-title")} backHref="#/receipts">
       {isRunning ? <SessionPanel receipt={receipt} /> : <CostPanel receipt={receipt} />}
       {receipt.status === "disputed" && (
-        <Notice kind="warning" title="The charger's records differ from this receipt">
-          Save the receipt and send it to the office. It proves what you paid.
+        <Notice kind="warning" title={translate("receipts-disputed")}>
+          {translate("receipts-disputed-hint")}
           <OfficeContact />
         </Notice>
       )}
       {receipt.advancedWh > 0 && (
-        <Notice kind="info">
-          The charger advanced {formatEnergy(receipt.advancedWh)}. What you use of it is repaid from your other credit.
-        </Notice>
+        <Notice kind="info">{translate("receipts-advance", { energy: formatEnergy(receipt.advancedWh) })}</Notice>
       )}
       <PurchaseTransfersNotice receipt={receipt} />
       <RelayStatus />
       <FieldList fields={listReceiptFields(receipt)} />
-      {receipt.status === "pending" && (
-        <p class="hint">This receipt is valid now. Other chargers confirm it within a few days.</p>
-      )}
-      {receipt.status === "late" && (
-        <p class="hint">The charger was retired first, so the office decides whether to bill this receipt.</p>
-      )}
+      {receipt.status === "pending" && <p class="hint">{translate("receipts-pending-hint")}</p>}
+      {receipt.status === "late" && <p class="hint">{translate("receipts-late-hint")}</p>}
       <DocumentButtons
-        saveLabel="Save receipt"
+        saveLabel={translate("receipts-save")}
         fileName={`cowbridge-receipt-${id}`}
         listSections={() => [buildReceiptSection(receipt)]}
       />

@@ -7,6 +7,7 @@ import { OfficeContact } from "../components/notices";
 import { RelayStatus } from "../components/relay";
 import { SentCreditNotice } from "../components/transfers";
 import { formatEnergy } from "../format";
+import { translate } from "../languages";
 import { buildHref } from "../router";
 import { runningReceipts } from "../sessions";
 import { wallet } from "../state";
@@ -22,73 +23,77 @@ interface Explanation {
   cause: "balance" | "credit" | "charger" | "account" | "session";
 }
 
-const OUT_OF_SERVICE: Explanation = {
-  title: "This charger is out of service",
-  advice: "Your credit here is safe. Please use another charger today.",
-  cause: "charger",
-};
+function explainOutOfService(): Explanation {
+  return {
+    title: translate("refusal-out-of-service"),
+    advice: translate("refusal-out-of-service-hint"),
+    cause: "charger",
+  };
+}
 
-const OWN_CONNECTOR: Explanation = {
-  title: "You have already paid for this connector",
-  advice: "There is no need to pay again.",
-  cause: "session",
-};
+function explainOwnConnector(): Explanation {
+  return {
+    title: translate("refusal-own-connector"),
+    advice: translate("refusal-own-connector-hint"),
+    cause: "session",
+  };
+}
 
-const EXPLANATIONS: Record<string, Explanation> = {
-  NoEscrow: {
-    title: "You have no credit at this charger",
-    advice: "It has no internet, so credit must be sent here before you come.",
-    cause: "credit",
-  },
-  CreditExhausted: {
-    title: "Your credit is used up",
-    advice: "What is left at the chargers is needed to repay your advances.",
-    cause: "balance",
-  },
-  CreditInTransit: {
-    title: "Your credit has not arrived here yet",
-    advice:
-      "Your phone may be bringing it: try again once the updates are exchanged. " +
-      "Otherwise other drivers' phones carry it here, which takes a few days.",
-    cause: "charger",
-  },
-  UnknownKey: {
-    title: "The charger does not recognize this phone",
-    advice: "Your account may have moved to another phone. Ask the office for a new invitation code.",
-    cause: "account",
-  },
-  AccountBlocked: {
-    title: "Your account is blocked or closed",
-    advice: "To learn which, open the app with internet, or contact the office.",
-    cause: "account",
-  },
-  ConnectorUnavailable: {
-    title: "This connector is in use or out of order",
-    advice: "Check its number, or try another connector.",
-    cause: "charger",
-  },
-  Recovering: { ...OUT_OF_SERVICE, title: "This charger is recovering from a fault" },
-  Untrusted: {
-    title: "This charger has been taken out of use",
-    advice: "The office replaces the credit that you had here, unless it is in doubt. The app collects it by itself.",
-    cause: "charger",
-  },
-  RateLimited: {
-    title: "You have started too many sessions here",
-    advice: "This charger will serve you again later.",
-    cause: "charger",
-  },
-  PriceExceeded: {
-    title: "The charger asks for a price that the office has not set",
-    advice: "Try again once the updates are exchanged. If it happens again, tell the office.",
-    cause: "charger",
-  },
-  InvalidPayment: {
-    title: "The charger did not accept the payment",
-    advice: "Try again. If it happens again, tell the office.",
-    cause: "charger",
-  },
-};
+function getExplanations(): Record<string, Explanation> {
+  return {
+    NoEscrow: {
+      title: translate("common-no-credit-here"),
+      advice: translate("refusal-no-credit-hint"),
+      cause: "credit",
+    },
+    CreditExhausted: {
+      title: translate("refusal-exhausted"),
+      advice: translate("refusal-exhausted-hint"),
+      cause: "balance",
+    },
+    CreditInTransit: {
+      title: translate("refusal-in-transit"),
+      advice: translate("refusal-in-transit-hint"),
+      cause: "charger",
+    },
+    UnknownKey: {
+      title: translate("refusal-unknown-key"),
+      advice: translate("refusal-unknown-key-hint"),
+      cause: "account",
+    },
+    AccountBlocked: {
+      title: translate("refusal-blocked"),
+      advice: translate("refusal-blocked-hint"),
+      cause: "account",
+    },
+    ConnectorUnavailable: {
+      title: translate("refusal-connector"),
+      advice: translate("refusal-connector-hint"),
+      cause: "charger",
+    },
+    Recovering: { ...explainOutOfService(), title: translate("refusal-recovering") },
+    Untrusted: {
+      title: translate("chargers-retired"),
+      advice: translate("chargers-retired-hint"),
+      cause: "charger",
+    },
+    RateLimited: {
+      title: translate("refusal-rate-limited"),
+      advice: translate("refusal-rate-limited-hint"),
+      cause: "charger",
+    },
+    PriceExceeded: {
+      title: translate("refusal-price"),
+      advice: translate("refusal-price-hint"),
+      cause: "charger",
+    },
+    InvalidPayment: {
+      title: translate("refusal-invalid"),
+      advice: translate("refusal-invalid-hint"),
+      cause: "charger",
+    },
+  };
+}
 
 export function RefusalScreen(props: {
   charger: Charger;
@@ -101,40 +106,35 @@ export function RefusalScreen(props: {
   const isOwnConnector =
     outcome.refusal === "ConnectorUnavailable" && sessions.some((receipt) => receipt.connector === connector);
   const { title, advice, cause } = isOwnConnector
-    ? OWN_CONNECTOR
-    : (EXPLANATIONS[outcome.refusal ?? ""] ?? OUT_OF_SERVICE);
+    ? explainOwnConnector()
+    : (getExplanations()[outcome.refusal ?? ""] ?? explainOutOfService());
   const canOthersServe = cause === "credit" || cause === "charger";
   const nearest = canOthersServe ? outcome.nearestCredit.slice(0, SHOWN_CHARGER_COUNT) : [];
   const canSendCredit = nearest.length > 0 && !wallet.value!.isGuest;
   return (
-    <Screen title="Not started" backHref="#/">
+    <Screen title={translate("refusal-title")} backHref="#/">
       <Notice kind="error" title={title}>
-        {advice}{" "}
-        {sessions.length > 0
-          ? "This attempt cost nothing. Your earlier payment here stands."
-          : "You have paid nothing."}
+        {advice} {sessions.length > 0 ? translate("refusal-earlier-payment") : translate("refusal-unpaid")}
       </Notice>
       {sessions.map((receipt) => (
         <SessionRow key={receipt.sequence} receipt={receipt} />
       ))}
       {nearest.length > 0 && (
         <>
-          <h2>Nearest chargers with your credit</h2>
+          <h2>{translate("refusal-nearest")}</h2>
           <CreditList credits={nearest} origin={charger} />
         </>
       )}
-      {canOthersServe && nearest.length === 0 && <p>You have no credit ready at another charger.</p>}
+      {canOthersServe && nearest.length === 0 && <p>{translate("refusal-no-other-credit")}</p>}
       {cause === "credit" && wallet.value!.reserveWh > 0 && (
-        <p>
-          You have {formatEnergy(wallet.value!.reserveWh)} at the office. With internet, try again and send it here.
-        </p>
+        <p>{translate("refusal-reserve", { energy: formatEnergy(wallet.value!.reserveWh) })}</p>
       )}
       {(cause === "credit" || cause === "balance") && (
         <a class="button primary" href={canSendCredit ? buildHref("/plan", { charger: charger.name }) : "#/top-up"}>
-          {canSendCredit ? "Send credit here for next time" : "Add credit"}
+          {canSendCredit ? translate("refusal-send-credit") : translate("common-add-credit")}
         </a>
       )}
-      <button onClick={onRetry}>Try again</button>
+      <button onClick={onRetry}>{translate("common-retry")}</button>
       <SentCreditNotice transfers={outcome.transfers} />
       <RelayStatus />
       <OfficeContact />

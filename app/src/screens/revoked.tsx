@@ -4,19 +4,22 @@ import type { VNode } from "preact";
 import { Notice, Screen } from "../components/layout";
 import { OfficeContact } from "../components/notices";
 import { formatEnergy } from "../format";
+import { translate } from "../languages";
 import { profile, wallet } from "../state";
 
-const EXPLANATIONS = {
-  blocked: "The office has blocked your account. Your credit is kept for you.",
-  replaced:
-    "Your account and its credit have moved to another phone, and older backups no longer work. " +
-    "If that was not you, tell the office now.",
-  unknown: "The office has blocked it, or moved your account to another phone.",
-};
+function getExplanations() {
+  return {
+    blocked: translate("revoked-blocked"),
+    replaced: translate("revoked-replaced"),
+    unknown: translate("revoked-unknown"),
+  };
+}
 
 export function RevokedScreen(): VNode {
   return (
-    <Screen title={profile.value.revocation === "closed" ? "Your account" : "Your credit"}>
+    <Screen
+      title={profile.value.revocation === "closed" ? translate("revoked-title") : translate("common-your-credit")}
+    >
       <RevocationDetails />
     </Screen>
   );
@@ -27,23 +30,22 @@ export function RevocationDetails(): VNode {
   return (
     <>
       {revocation === "closed" ? (
-        <Notice kind="info" title="Your account is closed">
-          It has no credit any more. Ask the office about a refund of what was left, and cancel any standing order. Your
-          receipts stay on this phone.
+        <Notice kind="info" title={translate("revoked-closed")}>
+          {translate("revoked-closed-hint")}
         </Notice>
       ) : (
         <>
-          <Notice kind="error" title="This phone can no longer pay">
-            {EXPLANATIONS[revocation]}
+          <Notice kind="error" title={translate("revoked-cannot-pay")}>
+            {getExplanations()[revocation]}
           </Notice>
-          <section class="hero" aria-label="Balance">
+          <section class="hero" aria-label={translate("common-balance")}>
             <p class="figure">{formatEnergy(wallet.value!.totalWh)}</p>
-            <p>As last known on this phone</p>
+            <p>{translate("revoked-last-known")}</p>
           </section>
         </>
       )}
       <a class="button" href="#/join">
-        Enter a new invitation code
+        {translate("common-new-invitation")}
       </a>
       <OfficeContact />
     </>

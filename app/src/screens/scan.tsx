@@ -7,6 +7,7 @@ import { useEffect, useRef } from "preact/hooks";
 import { runWithCamera } from "../browser-features";
 import { useAction } from "../components/action";
 import { Notice, Screen } from "../components/layout";
+import { ELEMENT, embedElement, translate } from "../languages";
 import { parseRoute, replaceRoute } from "../router";
 
 const SCAN_INTERVAL_MS = 150;
@@ -50,7 +51,7 @@ export function Scanner({ otherCodeText }: { otherCodeText: string }): VNode {
   return (
     scan.errorNotice ?? (
       <>
-        <video ref={video} muted playsInline aria-label="Camera" />
+        <video ref={video} muted playsInline aria-label={translate("scan-camera")} />
         {hasSeenOtherCode.value && <Notice kind="info">{otherCodeText}</Notice>}
       </>
     )
@@ -60,12 +61,9 @@ export function Scanner({ otherCodeText }: { otherCodeText: string }): VNode {
 export function ConnectionSteps(): VNode {
   return (
     <ol class="card padded steps">
-      <li>Plug in your car.</li>
-      <li>
-        Join the Wi-Fi <strong>Cowbridge</strong>. If your phone warns that it has no internet, choose to stay
-        connected.
-      </li>
-      <li>If it asks whether this app may use the local network, allow that.</li>
+      <li>{translate("scan-plug-in")}</li>
+      <li>{embedElement(translate("scan-wifi", { element: ELEMENT }), <strong>Cowbridge</strong>)}</li>
+      <li>{translate("scan-local-network")}</li>
     </ol>
   );
 }
@@ -73,17 +71,17 @@ export function ConnectionSteps(): VNode {
 export function ScanScreen(): VNode {
   const isScanning = useSignal(false);
   return (
-    <Screen title="Charge" backHref="#/">
+    <Screen title={translate("common-charge")} backHref="#/">
       <ConnectionSteps />
       {isScanning.value ? (
-        <Scanner otherCodeText="That is another code. Scan the one marked Pay." />
+        <Scanner otherCodeText={translate("scan-other-code")} />
       ) : (
         <button class="primary" onClick={() => (isScanning.value = true)}>
-          <ScanLine /> Scan the label
+          <ScanLine /> {translate("scan-start")}
         </button>
       )}
       <a class="button" href="#/charge">
-        Continue without scanning
+        {translate("scan-skip")}
       </a>
     </Screen>
   );

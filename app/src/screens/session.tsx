@@ -6,6 +6,7 @@ import { stopSession } from "../charging";
 import { useAction } from "../components/action";
 import { LinkRow, Notice } from "../components/layout";
 import { formatEnergy, formatRunningCost, formatTime, joinDetails } from "../format";
+import { translate } from "../languages";
 import { computeLimitWh } from "../rates";
 import { buildHref } from "../router";
 import { findSession, formatSessionState, formatSessionTitle, hasCurrentReading, isMeterSilent } from "../sessions";
@@ -14,7 +15,10 @@ import type { Receipt } from "../types";
 
 export function SessionRow({ receipt }: { receipt: Receipt }): VNode {
   const reading = findSession(receipt)?.reading;
-  const amount = `${reading ? `${formatEnergy(reading.deliveredWh)} of` : "up to"} ${formatEnergy(computeLimitWh(receipt))}`;
+  const limit = formatEnergy(computeLimitWh(receipt));
+  const amount = reading
+    ? translate("session-progress", { energy: formatEnergy(reading.deliveredWh), limit })
+    : translate("session-up-to", { limit });
   return (
     <ul class="card highlighted">
       <LinkRow
@@ -23,7 +27,7 @@ export function SessionRow({ receipt }: { receipt: Receipt }): VNode {
         detail={joinDetails(
           formatSessionState(receipt),
           amount,
-          !!receipt.connector && `connector ${receipt.connector}`,
+          !!receipt.connector && translate("session-connector", { number: receipt.connector }),
         )}
       />
     </ul>
@@ -34,9 +38,8 @@ function SessionNotice({ receipt }: { receipt: Receipt }): VNode | null {
   const { reading, isStopUnanswered } = findSession(receipt) ?? {};
   if (isStopUnanswered) {
     return (
-      <Notice kind="warning" title="Your stop is not confirmed">
-        The connection ended before the charger answered. The app repeats the stop when it is in range. To be sure,
-        unplug your car.
+      <Notice kind="warning" title={translate("session-stop-unconfirmed")}>
+        {translate("session-stop-unconfirmed-hint")}
       </Notice>
     );
   }
@@ -44,32 +47,30 @@ function SessionNotice({ receipt }: { receipt: Receipt }): VNode | null {
     return (
       <Notice
         kind="success"
-        title={reading.phase === "ended" ? "This session has ended" : "The charger is ending this session"}
+        title={reading.phase === "ended" ? translate("session-ended") : translate("session-ending")}
       >
-        It said so on {formatTime(reading.time)}. You can unplug. What you have not used returns to your credit, and the
-        app shows the final amount once it has heard of it.
+        {translate("session-ended-hint", { time: formatTime(reading.time) })}
       </Notice>
     );
   }
   if (!hasCurrentReading(receipt)) {
     return (
       <Notice kind="info" title={formatSessionState(receipt)}>
-        The app has no reading since, so this session may be running or may have ended. It does not need your phone, and
-        ends at the paid amount or when you unplug.
+        {translate("session-stale")}
       </Notice>
     );
   }
   if (isMeterSilent(receipt)) {
     return (
       <Notice kind="info" title={formatSessionState(receipt)}>
-        The session goes on, but the meter has not reported lately. Your car may have taken more than is shown here.
+        {translate("session-meter-silent")}
       </Notice>
     );
   }
   if (reading?.phase !== "waiting_for_car") return null;
   return (
-    <Notice kind="info" title="Waiting for your car">
-      Plug in now. If charging does not start, you get everything back.
+    <Notice kind="info" title={translate("sessions-waiting")}>
+      {translate("session-plug-in")}
     </Notice>
   );
 }
@@ -82,7 +83,7 @@ export function SessionPanel({ receipt }: { receipt: Receipt }): VNode {
   const deliveredWh = reading?.deliveredWh;
   return (
     <>
-      <section class="gauge" aria-label="Charged so far">
+      <section class="gauge" aria-label={translate("session-gauge")}>
         <svg viewBox="0 0 100 100" aria-hidden="true">
           <circle cx={50} cy={50} r={45} />
           <circle
@@ -96,7 +97,7 @@ export function SessionPanel({ receipt }: { receipt: Receipt }): VNode {
         <div>
           <p class="hint">{reading?.powerW && !isStale ? `${Math.round(reading.powerW / 1000)} kW` : ""}</p>
           <p class="figure">{deliveredWh === undefined ? "–" : formatEnergy(deliveredWh)}</p>
-          <p class="hint">of {formatEnergy(computeLimitWh(receipt))} paid</p>
+          <p class="hint">{translate("session-limit", { energy: formatEnergy(computeLimitWh(receipt)) })}</p>
           <p class="headline">{deliveredWh !== undefined && formatRunningCost(receipt, deliveredWh)}</p>
         </div>
       </section>
@@ -105,7 +106,7 @@ export function SessionPanel({ receipt }: { receipt: Receipt }): VNode {
         <>
           {stop.errorNotice}
           <button class="danger" onClick={stop.start} disabled={stop.isRunning}>
-            <CircleStop /> {stop.isRunning ? "Stopping…" : "Stop charging"}
+            <CircleStop /> {stop.isRunning ? translate("session-stopping") : translate("session-stop")}
           </button>
         </>
       )}

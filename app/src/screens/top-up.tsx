@@ -8,6 +8,7 @@ import { Label, Notice, Screen } from "../components/layout";
 import { ArrivalNotice, OfficeContact } from "../components/notices";
 import { DebtList, LatestPaymentNotice, PaymentList } from "../components/payments";
 import { formatMoney, formatTime } from "../format";
+import { translate } from "../languages";
 import { syncWithOffice } from "../office";
 import { profile } from "../state";
 
@@ -17,7 +18,11 @@ function CopyRow({ label, value }: { label: string; value: string }): VNode {
   return (
     <li class="row">
       <Label title={value} detail={label} />
-      <button class="icon-button" aria-label={`${isCopied.value ? "Copied" : "Copy"} ${label}`} onClick={copy.start}>
+      <button
+        class="icon-button"
+        aria-label={isCopied.value ? translate("top-up-copied", { label }) : translate("top-up-copy", { label })}
+        onClick={copy.start}
+      >
         {isCopied.value ? <Check /> : <Copy />}
       </button>
     </li>
@@ -33,38 +38,38 @@ export function TopUpScreen(): VNode {
     hasChecked.value = true;
   });
   return (
-    <Screen title="Add credit" backHref="#/">
+    <Screen title={translate("common-add-credit")} backHref="#/">
       {account ? (
         <>
-          <section class="hero" aria-label="Price">
-            <p class="headline">{formatMoney(account.priceMinorPerKwh)} per kWh</p>
-            <p>For example, {formatMoney(100 * account.priceMinorPerKwh)} buys 100 kWh.</p>
+          <section class="hero" aria-label={translate("common-price")}>
+            <p class="headline">{translate("top-up-price", { amount: formatMoney(account.priceMinorPerKwh) })}</p>
+            <p>{translate("top-up-example", { amount: formatMoney(100 * account.priceMinorPerKwh) })}</p>
           </section>
           <p>
-            {account.iban
-              ? "Transfer any amount from your bank, with this reference."
-              : "Pay any amount to the office, and quote this reference."}{" "}
-            Once the office has your payment, the app collects the credit whenever you open it with internet.
-            {account.shared && " Your phones share each payment, at the price of the day on which they get it."}
+            {account.iban ? translate("top-up-transfer") : translate("top-up-pay-office")}{" "}
+            {translate("top-up-collection")}
+            {account.shared && ` ${translate("top-up-shared")}`}
           </p>
           <ul class="card">
-            {account.cooperativeName && <CopyRow label="Recipient" value={account.cooperativeName} />}
+            {account.cooperativeName && (
+              <CopyRow label={translate("top-up-recipient")} value={account.cooperativeName} />
+            )}
             {account.iban && <CopyRow label="IBAN" value={account.iban} />}
-            <CopyRow label="Reference" value={account.paymentReference} />
+            <CopyRow label={translate("top-up-reference")} value={account.paymentReference} />
           </ul>
         </>
       ) : (
-        <Notice kind="info">Connect to the internet once to see the price and how to pay.</Notice>
+        <Notice kind="info">{translate("top-up-offline")}</Notice>
       )}
       <ArrivalNotice />
       {hasChecked.value && <LatestPaymentNotice />}
       {check.errorNotice}
       <button onClick={check.start} disabled={check.isRunning}>
-        <RefreshCw /> {check.isRunning ? "Checking…" : "Check for my payment"}
+        <RefreshCw /> {check.isRunning ? translate("top-up-checking") : translate("top-up-check")}
       </button>
-      {officeTime && <p class="hint">Last checked {formatTime(officeTime)}</p>}
+      {officeTime && <p class="hint">{translate("top-up-check-time", { time: formatTime(officeTime) })}</p>}
       <a class="button" href="#/voucher">
-        Add a voucher
+        {translate("top-up-voucher")}
       </a>
       <DebtList />
       <PaymentList />

@@ -11,6 +11,7 @@ import { EmptyState, LinkRow, Notice, Screen } from "../components/layout";
 import { UnansweredOrdersNotice } from "../components/notices";
 import { describeOutage, OutageNotices } from "../components/outages";
 import { formatDay, formatEnergy, formatTime, joinDetails } from "../format";
+import { ELEMENT, embedElement, translate } from "../languages";
 import { hasUnsentTripNeeds, sendReserveInBackground, sendTripNeedsInBackground } from "../office";
 import { buildHref, replaceRoute, route } from "../router";
 import { findCharger, getCharger, refreshSnapshot, sumCredit, wallet, worker } from "../state";
@@ -25,14 +26,13 @@ const REFRESH_INTERVAL_MS = 10_000;
 
 function describeNextStep({ unsentWh, unconfirmedWh, requiredSource, sendDeadline }: TripPlan): string {
   if (unsentWh + unconfirmedWh === 0) {
-    return wallet.value!.hasUnansweredOrders ? "This holds if your credit has left." : "Your credit is on its way.";
+    return wallet.value!.hasUnansweredOrders ? translate("trips-if-sent") : translate("trips-in-transit");
   }
-  const source = requiredSource === null ? "any charger" : getCharger(requiredSource).name;
+  const source = requiredSource === null ? undefined : getCharger(requiredSource).name;
   return [
-    unconfirmedWh > 0 &&
-      `${formatEnergy(unconfirmedWh)} can leave only once two of your chargers have confirmed your balance.`,
-    `Charge or exchange updates at ${source} today to send it off.`,
-    sendDeadline !== null && `After ${formatTime(sendDeadline)} it may be too late.`,
+    unconfirmedWh > 0 && translate("trips-unconfirmed", { energy: formatEnergy(unconfirmedWh) }),
+    source ? translate("trips-send-at", { source }) : translate("trips-send-anywhere"),
+    sendDeadline !== null && translate("trips-deadline", { time: formatTime(sendDeadline) }),
   ]
     .filter(Boolean)
     .join(" ");
@@ -41,10 +41,8 @@ function describeNextStep({ unsentWh, unconfirmedWh, requiredSource, sendDeadlin
 function TopUpAdvice(): VNode {
   return (
     <>
-      New credit is ready there as soon as the app has collected it.{" "}
-      {hasUnsentTripNeeds.value &&
-        "Open the app with internet before you pay, or within a day: the office does not know of this stop yet. "}
-      <a href="#/top-up">Add credit</a>
+      {translate("trips-top-up")} {hasUnsentTripNeeds.value && `${translate("trips-office-unaware")} `}
+      <a href="#/top-up">{translate("common-add-credit")}</a>
     </>
   );
 }
@@ -53,68 +51,71 @@ function OutlookNotice({ plan }: { plan: TripPlan }): VNode {
   const { outlook } = plan;
   switch (outlook.outlook) {
     case "funded":
-      return <Notice kind="success">Your credit is ready there.</Notice>;
+      return <Notice kind="success">{translate("trips-funded")}</Notice>;
     case "expected":
       if (plan.unconfirmedWh > 0) {
         return (
-          <Notice kind="info" title="Your balance must be confirmed first">
+          <Notice kind="info" title={translate("trips-confirm-first")}>
             {describeNextStep(plan)}
           </Notice>
         );
       }
       return outlook.arrival_time < Date.now() / 1000 ? (
-        <Notice kind="info" title={`It was due on ${formatDay(outlook.arrival_time)}`}>
-          No charger has confirmed its arrival yet. Exchange updates at one of your chargers to find out.
+        <Notice kind="info" title={translate("trips-overdue", { date: formatDay(outlook.arrival_time) })}>
+          {translate("trips-overdue-hint")}
         </Notice>
       ) : (
-        <Notice kind="info" title={`Expected there by ${formatDay(outlook.arrival_time)}`}>
+        <Notice kind="info" title={translate("trips-expected", { date: formatDay(outlook.arrival_time) })}>
           {describeNextStep(plan)}
         </Notice>
       );
     case "late":
       return (
-        <Notice kind="warning" title="Your credit cannot be expected in time">
+        <Notice kind="warning" title={translate("trips-late")}>
           {plan.readyWh + plan.inTransitWh < plan.amountWh
-            ? `The missing ${formatEnergy(plan.amountWh - plan.readyWh - plan.inTransitWh)} could take until ${formatDay(outlook.arrival_time)}, so it stays where it is.`
-            : `It is on its way, but could take until ${formatDay(outlook.arrival_time)}.`}{" "}
+            ? translate("trips-late-unsent", {
+                energy: formatEnergy(plan.amountWh - plan.readyWh - plan.inTransitWh),
+                date: formatDay(outlook.arrival_time),
+              })
+            : translate("trips-late-sent", { date: formatDay(outlook.arrival_time) })}{" "}
           <TopUpAdvice />
         </Notice>
       );
     case "at_office":
       return (
-        <Notice kind="info" title={`${formatEnergy(plan.reserveWh)} is waiting at the office`}>
-          Open the app with internet before you go. It then sends that credit there, and you can use it at once.
+        <Notice kind="info" title={translate("trips-at-office", { energy: formatEnergy(plan.reserveWh) })}>
+          {translate("trips-at-office-hint")}
         </Notice>
       );
     case "blocked":
       return (
-        <Notice kind="warning" title="No credit can be sent there">
+        <Notice kind="warning" title={translate("trips-blocked")}>
           {wallet.value!.debts.some((debt) => debt.charger === plan.charger)
-            ? "The advance that you took there must be repaid first."
-            : "This charger takes no more of your credit. Plan a stop at another one."}
+            ? translate("trips-blocked-debt")
+            : translate("trips-blocked-full")}
         </Notice>
       );
     case "unavailable":
       return (
-        <Notice
-          kind="warning"
-          title={`This charger ${describeOutage(outlook.cause, outlook.start_time, outlook.end_time)}`}
-        >
-          No credit can be sent there for this stop now. Plan a stop at another one.
+        <Notice kind="warning" title={describeOutage(outlook.cause, outlook.start_time, outlook.end_time)}>
+          {translate("trips-unavailable")}
         </Notice>
       );
     case "contested":
       return (
-        <Notice kind="warning" title="Another phone keeps moving this credit">
-          It uses the same account. Cancel its stops and plan this one again, or <a href="#/top-up">add credit</a>.
+        <Notice kind="warning" title={translate("trips-contested")}>
+          {embedElement(
+            translate("trips-contested-hint", { element: ELEMENT }),
+            <a href="#/top-up">{translate("trips-contested-link")}</a>,
+          )}
         </Notice>
       );
     case "unfunded":
       return (
-        <Notice kind="warning" title={`You need ${formatEnergy(outlook.shortfall_wh)} more`}>
+        <Notice kind="warning" title={translate("trips-unfunded", { energy: formatEnergy(outlook.shortfall_wh) })}>
           {sumCredit(wallet.value!.inTransit) >
             wallet.value!.plans.reduce((sum, other) => sum + other.inTransitWh, 0) &&
-            "Credit that is on its way to other chargers counts once it has arrived. "}
+            `${translate("trips-unfunded-hint")} `}
           <TopUpAdvice />
         </Notice>
       );
@@ -125,10 +126,10 @@ function CancellationNotice({ plan }: { plan: TripPlan }): VNode {
   const { charger, readyWh, inTransitWh } = plan;
   const { name } = getCharger(charger);
   return (
-    <Notice kind="info" title={`Your stop at ${name} is cancelled`}>
-      {readyWh > 0 && `${formatEnergy(readyWh)} is there, and stays yours. `}
-      {inTransitWh > 0 && `${formatEnergy(inTransitWh)} has left already, and still arrives there. `}
-      {readyWh + inTransitWh > 0 ? "To move it on, plan a stop where you need it." : "No credit had been sent for it."}
+    <Notice kind="info" title={translate("trips-cancelled", { name })}>
+      {readyWh > 0 && `${translate("trips-cancelled-ready", { energy: formatEnergy(readyWh) })} `}
+      {inTransitWh > 0 && `${translate("trips-cancelled-sent", { energy: formatEnergy(inTransitWh) })} `}
+      {readyWh + inTransitWh > 0 ? translate("trips-cancelled-move") : translate("trips-cancelled-unsent")}
     </Notice>
   );
 }
@@ -137,11 +138,13 @@ function PlanCard({ plan, onCancel }: { plan: TripPlan; onCancel: () => void }):
   const cancel = useAction(() => worker.cancelStop(plan.charger, plan.stopTime).then(onCancel).then(refreshSnapshot));
   const { name, valley } = getCharger(plan.charger);
   const progress = joinDetails(
-    plan.readyWh > 0 && `${formatEnergy(plan.readyWh)} ready there`,
+    plan.readyWh > 0 && translate("trips-ready", { energy: formatEnergy(plan.readyWh) }),
     plan.inTransitWh > 0 &&
-      `${formatEnergy(plan.inTransitWh)} ${wallet.value!.hasUnansweredOrders ? "ordered" : "on its way"}`,
-    plan.unsentWh > 0 && `${formatEnergy(plan.unsentWh)} to send`,
-    plan.reserveWh > 0 && `${formatEnergy(plan.reserveWh)} comes from the office when you have internet`,
+      (wallet.value!.hasUnansweredOrders
+        ? translate("trips-ordered", { energy: formatEnergy(plan.inTransitWh) })
+        : translate("common-in-transit", { energy: formatEnergy(plan.inTransitWh) })),
+    plan.unsentWh > 0 && translate("trips-unsent", { energy: formatEnergy(plan.unsentWh) }),
+    plan.reserveWh > 0 && translate("trips-from-office", { energy: formatEnergy(plan.reserveWh) }),
   );
   return (
     <section class="card padded">
@@ -150,7 +153,7 @@ function PlanCard({ plan, onCancel }: { plan: TripPlan; onCancel: () => void }):
       <OutlookNotice plan={plan} />
       {plan.outlook.outlook !== "funded" && progress && <p class="hint">{progress}</p>}
       {cancel.errorNotice}
-      <button onClick={cancel.start}>Cancel this stop</button>
+      <button onClick={cancel.start}>{translate("trips-cancel")}</button>
     </section>
   );
 }
@@ -166,21 +169,19 @@ export function TripsScreen(): VNode {
   useEffect(sendReserveInBackground, [JSON.stringify(plans)]);
   useEffect(sendTripNeedsInBackground, [JSON.stringify(wallet.value!.tripNeeds)]);
   return (
-    <Screen title="Trips">
+    <Screen title={translate("common-trips")}>
       <UnansweredOrdersNotice />
       {cancelledPlan.value && <CancellationNotice plan={cancelledPlan.value} />}
       {plans.length === 0 && (
-        <EmptyState Icon={Route} title="Going somewhere new?">
-          {wallet.value!.reserveWh > 0
-            ? "Plan a stop while you have internet, and your credit at the office is ready there at once."
-            : "Tell the app about a week ahead, and it sends some of your credit to that charger."}
+        <EmptyState Icon={Route} title={translate("trips-none")}>
+          {wallet.value!.reserveWh > 0 ? translate("trips-none-reserve") : translate("trips-none-hint")}
         </EmptyState>
       )}
       {plans.map((plan) => (
         <PlanCard key={`${plan.charger}-${plan.stopTime}`} plan={plan} onCancel={() => (cancelledPlan.value = plan)} />
       ))}
       <a class="button primary" href="#/plan">
-        <Plus /> Plan a stop
+        <Plus /> {translate("trips-plan")}
       </a>
     </Screen>
   );
@@ -208,12 +209,12 @@ function PlanForm({ charger }: { charger: Charger }): VNode {
     replaceRoute("/trips");
   });
   return (
-    <Screen title={`Stop at ${charger.name}`} backHref="#/plan">
+    <Screen title={translate("trips-stop-title", { name: charger.name })} backHref="#/plan">
       <OutageNotices chargers={[charger.id]} />
       <form onSubmit={plan.start}>
-        <AmountField label="How much will you need?" kwh={kwh} />
+        <AmountField label={translate("trips-amount")} kwh={kwh} />
         <label class="card padded">
-          When?
+          {translate("trips-date")}
           <input
             type="date"
             required
@@ -224,13 +225,11 @@ function PlanForm({ charger }: { charger: Charger }): VNode {
           />
         </label>
         {replaced && !plan.isRunning && (
-          <Notice kind="info">
-            This replaces the {formatEnergy(replaced.amountWh)} that you have planned there on that day.
-          </Notice>
+          <Notice kind="info">{translate("trips-replaces", { energy: formatEnergy(replaced.amountWh) })}</Notice>
         )}
         {plan.errorNotice}
         <button class="primary" disabled={plan.isRunning || !amountWh}>
-          Plan this stop
+          {translate("trips-confirm")}
         </button>
       </form>
     </Screen>
@@ -244,7 +243,7 @@ export function PlanScreen(): VNode {
     <LinkRow key={id} href={buildHref("/plan", { charger: name })} title={name} detail={valley} />
   );
   return (
-    <Screen title="Where will you stop?" backHref="#/trips">
+    <Screen title={translate("trips-where")} backHref="#/trips">
       <ChargerSearch renderRow={renderRow} />
     </Screen>
   );

@@ -3,6 +3,7 @@ import type { VNode } from "preact";
 import { useAction } from "../components/action";
 import { ChargerSearch } from "../components/chargers";
 import { Label, Screen } from "../components/layout";
+import { translate } from "../languages";
 import { syncInBackground } from "../office";
 import { replaceRoute } from "../router";
 import { getCharger, profile, updateProfile, wallet, worker } from "../state";
@@ -30,18 +31,19 @@ export function UsualChargersScreen(): VNode {
     </li>
   );
   return (
-    <Screen title="Where do you charge?" backHref={stored && "#/account"}>
+    <Screen title={translate("usual-chargers-title")} backHref={stored && "#/account"}>
       <p>
-        Chargers have no internet, so your credit is kept ready at the ones you use. Pick yours, the most used first.
-        New credit goes mostly to them, and some to chargers nearby. The app learns the rest as you drive.
-        {stored && " If you remove one, its credit moves to the others, which takes some days."}
+        {translate("usual-chargers-hint")}
+        {stored && ` ${translate("usual-chargers-removal")}`}
       </p>
       <ChargerSearch renderRow={renderRow} />
       <div class="sticky">
         {save.errorNotice}
-        <p class="hint">{selected.value.map((id) => getCharger(id).name).join(", ") || "Pick at least one."}</p>
+        <p class="hint">
+          {selected.value.map((id) => getCharger(id).name).join(", ") || translate("usual-chargers-none")}
+        </p>
         <button class="primary" onClick={save.start} disabled={save.isRunning || selected.value.length === 0}>
-          Continue
+          {translate("usual-chargers-continue")}
         </button>
       </div>
     </Screen>

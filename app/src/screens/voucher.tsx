@@ -3,10 +3,12 @@
 import { useSignal } from "@preact/signals";
 import { ScanLine } from "lucide-preact";
 import type { VNode } from "preact";
+import { LanguageSetting } from "../components/language";
 import { useAction } from "../components/action";
 import { Notice, Screen } from "../components/layout";
 import { VoucherNotice } from "../components/vouchers";
 import { isIosBrowserTab } from "../installation";
+import { translate } from "../languages";
 import { buildHref, replaceRoute, route } from "../router";
 import { wallet } from "../state";
 import { addVoucher } from "../vouchers";
@@ -24,21 +26,20 @@ export function VoucherScreen(): VNode {
   });
   const isEnrolled = wallet.value?.isEnrolled;
   return (
-    <Screen title="Vouchers" backHref={isEnrolled ? "#/" : "#/join"}>
+    <Screen title={translate("voucher-title")} backHref={isEnrolled ? "#/" : "#/join"}>
       {!isEnrolled && (
-        <Notice kind="info" title="You need no membership">
-          This first step needs internet. The credit is then kept on this phone, for the charger that the voucher names.{" "}
-          <a href="#/join">Members join first.</a>
+        <Notice kind="info" title={translate("voucher-guest")}>
+          {translate("voucher-guest-hint")} <a href="#/join">{translate("voucher-members")}</a>
         </Notice>
       )}
       {!isEnrolled && isIosBrowserTab && (
-        <Notice kind="warning" title="First add this app to your home screen">
-          Tap Share, then Add to Home Screen. Open it from there, and scan the voucher from inside it.
+        <Notice kind="warning" title={translate("common-install-first")}>
+          {translate("voucher-install-hint")}
         </Notice>
       )}
       <form onSubmit={add.start}>
         <div class="card padded">
-          <label for="voucher-code">Voucher code</label>
+          <label for="voucher-code">{translate("voucher-code")}</label>
           <input
             id="voucher-code"
             class="code"
@@ -53,19 +54,24 @@ export function VoucherScreen(): VNode {
         </div>
         {add.errorNotice}
         <button class="primary" disabled={add.isRunning}>
-          {add.isRunning ? "Adding…" : isEnrolled ? "Add voucher" : "Continue as a guest"}
+          {add.isRunning
+            ? translate("voucher-adding")
+            : isEnrolled
+              ? translate("voucher-add")
+              : translate("voucher-continue")}
         </button>
       </form>
       {isScanning.value ? (
-        <Scanner otherCodeText="That is another code. Scan the one on your voucher." />
+        <Scanner otherCodeText={translate("voucher-other-code")} />
       ) : (
         <button onClick={() => (isScanning.value = true)}>
-          <ScanLine /> Scan a voucher
+          <ScanLine /> {translate("voucher-scan")}
         </button>
       )}
       {[...(wallet.value?.vouchers ?? [])].reverse().map((voucher) => (
         <VoucherNotice key={voucher.code} voucher={voucher} hasActions />
       ))}
+      {!isEnrolled && <LanguageSetting />}
     </Screen>
   );
 }
