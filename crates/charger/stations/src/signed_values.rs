@@ -34,6 +34,10 @@ pub(crate) struct SignedValueQueue {
 impl SignedValueQueue {
     pub fn add_values(&mut self, transaction: (&str, &str), sequence: Option<u32>, values: &[SignedValue]) {
         let key = (transaction.0.to_owned(), transaction.1.to_owned());
+        // Some stations reuse their IDs after a boot, so an earlier start may be that of another car.
+        if values.iter().any(|value| !value.has_end_reading) {
+            self.unbound.retain(|(other, _)| *other != key);
+        }
         self.unbound.extend(values.iter().map(|value| (key.clone(), value.clone())));
         if let Some(sequence) = sequence {
             let (matching, others) = self.unbound.drain(..).partition::<VecDeque<_>, _>(|(other, _)| *other == key);
@@ -62,30 +66,37 @@ fn parse_sample(sample: &Value) -> Option<SignedValue> {
     if sample["format"] != "SignedData" {
         return parse_object(&sample["signedMeterValue"]);
     }
-    let text = sample["value"].as_str()?.trim();
-    let bytes = hex::decode(text).unwrap_or_else(|_| text.into());
+    let bytes = decode_text(sample["value"].as_str()?);
     match serde_json::from_slice(&bytes) {
         Ok(object) => parse_object(&object),
-        Err(_) => parse_ocmf(bytes, Vec::new()),
+        Err(_) => parse_ocmf(&bytes, Vec::new()),
     }
+}
+
+/// Stations differ in whether a field is hexadecimal, Base64 or plain. No record or key is valid in two of these.
+fn decode_text(text: &str) -> Vec<u8> {
+    let digits = String::from_iter(text.split_whitespace());
+    hex::decode(&digits).or_else(|_| STANDARD.decode(&digits)).unwrap_or_else(|_| text.into())
 }
 
 fn parse_object(object: &Value) -> Option<SignedValue> {
     let public_key = object["publicKey"].as_str().and_then(parse_public_key).unwrap_or_default();
-    parse_ocmf(STANDARD.decode(object["signedMeterData"].as_str()?).ok()?, public_key)
+    parse_ocmf(&decode_text(object["signedMeterData"].as_str()?), public_key)
 }
 
-/// The Base64 text holds the key's bytes, or their hexadecimal digits after an optional prefix such as `oca:base16:asn1:`.
+/// `text` encodes the key's bytes, or their printed form after an optional prefix such as `oca:base16:asn1:`. A key in any
+/// other form is dropped, because with a wrong key a genuine record looks forged.
 fn parse_public_key(text: &str) -> Option<Vec<u8>> {
-    let bytes = STANDARD.decode(text).ok()?;
-    let digits = str::from_utf8(&bytes).ok().and_then(|text| text.rsplit(':').next());
-    let key = digits.and_then(|digits| hex::decode(digits.replace(' ', "")).ok()).unwrap_or(bytes);
-    (key.len() <= MAX_PUBLIC_KEY_BYTES).then_some(key)
+    let key = match String::from_utf8(decode_text(text)) {
+        Ok(printed) => decode_text(printed.splitn(4, ':').last()?),
+        Err(error) => error.into_bytes(),
+    };
+    (key.len() <= MAX_PUBLIC_KEY_BYTES && !key.is_ascii()).then_some(key)
 }
 
 /// The signed reasons of the readings decide what the record is, because many stations send no `context`.
-fn parse_ocmf(bytes: Vec<u8>, public_key: Vec<u8>) -> Option<SignedValue> {
-    let ocmf = String::from_utf8(bytes).ok().filter(|text| text.len() <= MAX_OCMF_BYTES)?;
+fn parse_ocmf(bytes: &[u8], public_key: Vec<u8>) -> Option<SignedValue> {
+    let ocmf = str::from_utf8(bytes.trim_ascii()).ok().filter(|text| text.len() <= MAX_OCMF_BYTES)?.to_owned();
     let payload: Value = serde_json::from_str(ocmf.strip_prefix("OCMF|")?.split_once('|')?.0).ok()?;
     let reasons = Vec::from_iter(payload["RD"].as_array()?.iter().filter_map(|reading| reading["TX"].as_str()));
     // The end, a local or a remote stop, an abort, and a power failure.
@@ -109,7 +120,7 @@ mod tests {
     }
 
     fn create_value(reason: &str) -> SignedValue {
-        parse_ocmf(format_ocmf(&[reason]).into(), Vec::new()).unwrap()
+        parse_ocmf(format_ocmf(&[reason]).as_bytes(), Vec::new()).unwrap()
     }
 
     #[test]
@@ -124,6 +135,12 @@ mod tests {
             (json!({"value": 1, "signedMeterValue": create_object(b"oca:base16:asn1:3059FF")}), key.clone()),
             (json!({"value": 1, "signedMeterValue": create_object(b"30 59 ff")}), key.clone()),
             (json!({"value": 1, "signedMeterValue": create_object(b"")}), vec![]),
+            (json!({"format": "SignedData", "value": STANDARD.encode(format!("\n{ocmf}\n"))}), vec![]),
+            (json!({"value": 1, "signedMeterValue": create_object(b"oca:base64:asn1:MFn/")}), key.clone()),
+            (json!({"value": 1, "signedMeterValue": create_object(b"MFn/")}), key.clone()),
+            (json!({"value": 1, "signedMeterValue": {"signedMeterData": ocmf, "publicKey": "3059FF"}}), key.clone()),
+            (json!({"value": 1, "signedMeterValue": create_object(b"-----BEGIN PUBLIC KEY-----")}), vec![]),
+            (json!({"value": 1, "signedMeterValue": create_object(b"30:59:01:02:ff")}), vec![]),
         ] {
             let expected = SignedValue { has_end_reading: true, ocmf: ocmf.clone(), public_key };
             assert_eq!(parse_one(&sample), Some(expected), "{sample}");
@@ -158,5 +175,14 @@ mod tests {
         queue.add_values(("north", "2"), Some(6), &[]);
         queue.add_values(("north", "1"), Some(7), &end);
         assert_eq!(queue.take_bound_values(), [(7, begin[0].clone()), (7, end[0].clone())]);
+    }
+
+    #[test]
+    fn reused_transaction_id_does_not_inherit_the_start_of_another_car() {
+        let (mut queue, begin) = (SignedValueQueue::default(), [create_value("B")]);
+        queue.add_values(("north", "1"), None, &[SignedValue { ocmf: "OCMF|earlier".into(), ..begin[0].clone() }]);
+        queue.add_values(("north", "1"), None, &begin);
+        queue.add_values(("north", "1"), Some(7), &[]);
+        assert_eq!(queue.take_bound_values(), [(7, begin[0].clone())]);
     }
 }

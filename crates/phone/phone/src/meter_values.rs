@@ -18,6 +18,13 @@ const TRANSACTION_IDS_PER_LOG: u64 = 10_000_000_000;
 impl Phone {
     /// Returns the values of this driver, in the order of their arrival.
     pub fn list_meter_values(&self) -> Result<Vec<MeterValue>, PhoneError> {
+        let (mut values, mut ids) = (self.read_meter_values()?, HashSet::new());
+        values.retain(|value| ids.insert(value.compute_id()));
+        Ok(values)
+    }
+
+    /// A value can occur more than once.
+    fn read_meter_values(&self) -> Result<Vec<MeterValue>, PhoneError> {
         let frames: Vec<(DriverId, MeterValue)> = self.read_frames(METER_VALUES_FILE, |_, bytes| decode(bytes))?;
         // The file keeps the values of an earlier owner of the phone.
         Ok(frames.into_iter().filter(|(driver, _)| Some(*driver) == self.wallet.driver).map(|it| it.1).collect())
@@ -29,11 +36,12 @@ impl Phone {
 
     /// An unreadable file must not stop a sale, so it counts as empty.
     pub(crate) fn find_last_meter_value(&self, charger: ChargerId) -> Option<MeterValueId> {
-        let values = self.list_meter_values().unwrap_or_default();
+        let values = self.read_meter_values().unwrap_or_default();
         values.iter().rfind(|value| self.is_log_of(charger, value.payment)).map(MeterValue::compute_id)
     }
 
-    /// Durably stores the `values` from `charger` that the phone lacks.
+    /// Durably stores the `values` from `charger` that the phone lacks, and the last one in any case: the next query names it.
+    /// A charger that has lost the phone's last value would otherwise repeat its oldest batch forever.
     pub(crate) fn store_meter_values(
         &mut self,
         (driver, charger): (DriverId, ChargerId),
@@ -44,9 +52,11 @@ impl Phone {
         {
             return Err(ContactError::Protocol("the signed meter values are oversized or malformed"));
         }
-        let mut ids: HashSet<_> = self.list_meter_values()?.iter().map(MeterValue::compute_id).collect();
-        values.retain(|value| self.is_log_of(charger, value.payment) && ids.insert(value.compute_id()));
-        let frames = Vec::from_iter(values.iter().map(|value| (driver, value)));
+        let mut ids: HashSet<_> = self.read_meter_values()?.iter().map(MeterValue::compute_id).collect();
+        values.retain(|value| self.is_log_of(charger, value.payment));
+        let last_value = values.pop();
+        values.retain(|value| ids.insert(value.compute_id()));
+        let frames = Vec::from_iter(values.iter().chain(&last_value).map(|value| (driver, value)));
         Ok(self.append_frames(METER_VALUES_FILE, FRAME_VERSION, &frames).map_err(PhoneError::from)?)
     }
 }

@@ -283,6 +283,7 @@ fn build_vectors() -> Vec<Value> {
     add_checkpoint_vectors(&mut vectors, &directory, &charger_key, entry_hash);
     add_snapshot_vectors(&mut vectors);
     add_voucher_vectors(&mut vectors, directory.get_network());
+    add_meter_value_vectors(&mut vectors);
     add_tariff_vectors(&mut vectors);
     add_digest_vectors(&mut vectors, &directory);
     vectors.0
@@ -391,6 +392,18 @@ fn add_checkpoint_vectors(vectors: &mut Vectors, directory: &Directory, charger_
     vectors.add_vector("commitment", "the list above", encode(&list.compute_commitment()));
     let proposer = Checkpoint::select_proposer("north", 2, ChargerId::range(0..100));
     vectors.add_vector("proposer of a round", "valley north, round 2, validators 0 to 99", encode(&proposer.unwrap()));
+}
+
+fn add_meter_value_vectors(vectors: &mut Vectors) {
+    let value = cowbridge_sync::MeterValue {
+        payment: EntryId { log: ChargerId(0), sequence: 300 },
+        has_end_reading: true,
+        ocmf: r#"OCMF|{"RD":[{"TX":"E","RV":1050}]}|{"SD":"3045"}"#.into(),
+        public_key: vec![0x30, 0x59],
+    };
+    vectors.add_message("first query for meter values", Message::MeterValueQuery(None));
+    vectors.add_message("signed meter values", Message::MeterValues(vec![value.clone()]));
+    vectors.add_message("query for the values after that one", Message::MeterValueQuery(Some(value.compute_id())));
 }
 
 fn add_voucher_vectors(vectors: &mut Vectors, network: &Hash) {

@@ -139,6 +139,19 @@ fn store_keeps_two_files_and_a_long_history_takes_several_contacts() {
 }
 
 #[test]
+fn loss_of_the_phones_last_value_at_the_charger_hides_no_later_one_of_a_long_history() {
+    let mut site = Site::new();
+    let mut expected = Vec::from_iter((0..60).map(|index| format!("end {index}")));
+    expected.iter().for_each(|text| site.complete_session(PAYER, text));
+    assert_eq!(site.fetch_texts(PAYER), expected);
+    site.disk.flip_bit("meter-values", 8 * site.disk.get_size("meter-values").unwrap() - 1);
+    site.open_store(u64::MAX);
+    site.complete_session(PAYER, "end after the loss");
+    expected.push("end after the loss".into());
+    assert_eq!(site.fetch_texts(PAYER), expected);
+}
+
+#[test]
 fn faulty_station_fills_no_store_and_its_end_reading_is_kept() {
     let mut site = Site::new();
     let sequence = site.start_session(PAYER);
