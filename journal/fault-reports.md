@@ -25,6 +25,8 @@ The hourly limit of `ChargerReport` does not suit faults: a technician whose pho
 
 A station that is switched off after a ground fault is only offline, and a charger that restarts has forgotten the `NotifyEvent`, which OCPP 2.0.1 does not repeat. Both would have replaced the cause by a vaguer one, and restarted the alarm's delay. So the charger merges what it observes with what its log says, and stores nothing else.
 
+That merge alone missed the likeliest case: the RCD cuts the station's power before any phone has come, so the log never gets the cause. The stations' tracker therefore keeps the error codes in memory while a connector is offline or faulted without a code. A successor log starts from the report of the abandoned one.
+
 ## Silence
 
 The first version took the treasury's time of the last update, which is by the charger's clock. A charger whose clock is two years behind would have been listed as silent too. The list uses the office's own record of signatures.

@@ -3,9 +3,12 @@
 import csv
 import io
 import json
+import socket
 import stat
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 from xml.etree import ElementTree
 
@@ -132,6 +135,29 @@ def test_ground_fault_reaches_the_console_and_its_alarm_ends_after_the_repair(
     assert (list_fault_alarms(cooperative), cooperative.run_office("fleet")["service_list"]) == ([], [])
     follow_links(page, "Service list")
     expect_texts(page, "Nothing needs a technician")
+
+
+def test_ground_fault_that_cuts_the_stations_power_before_any_visit_keeps_its_cause(
+    cooperative: Cooperative, station: Station
+) -> None:
+    send_ground_fault(station)
+    station.close()
+    wait_for_connector(cooperative, "offline", ["GroundFailure", "Offline"])
+    cooperative.start_office()
+    carry_report(cooperative)
+    assert [item["cause"] for item in cooperative.run_office("fleet")["service_list"]] == ["GroundFailure"]
+
+
+def test_crash_of_the_charger_during_a_command_is_reported(
+    cooperative: Cooperative, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(cooperative.directory)
+    Path("C0/data").mkdir(exist_ok=True)
+    with socket.create_server("C0/data/manage.sock", family=socket.AF_UNIX) as listener, ThreadPoolExecutor() as pool:
+        listener.settimeout(120)
+        error = pool.submit(cooperative.run_command, *CHARGER, "reset-station", "north", is_failure_expected=True)
+        listener.accept()[0].close()
+        assert "the charger has not answered" in error.result()
 
 
 @pytest.mark.parametrize(

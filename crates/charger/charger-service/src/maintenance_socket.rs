@@ -54,6 +54,10 @@ pub fn request_maintenance(data_directory: &Path, request: &MaintenanceRequest) 
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused) => {
             bail!("no charger is running on data_directory={}", data_directory.display())
         }
-        connection => Ok(connection.and_then(exchange).with_context(|| path.display().to_string())??),
+        connection => {
+            let describe_failure =
+                || format!("the charger has not answered on {}; run `charger status`", path.display());
+            Ok(connection.and_then(exchange).with_context(describe_failure)??)
+        }
     }
 }

@@ -69,9 +69,13 @@ impl Charger {
     }
 
     fn find_due_fault_report(&self, time: i64) -> Option<FaultReport> {
-        let (directory, state) = (self.node.get_replica().get_directory(), self.node.get_own_state().ok()?);
-        let empty = FaultReport::default();
-        let reported = state.get_declarations().faults.as_deref().unwrap_or(&empty);
+        let (replica, state) = (self.node.get_replica(), self.node.get_own_state().ok()?);
+        let (directory, empty) = (replica.get_directory(), FaultReport::default());
+        let own_report = state.get_declarations().faults.as_deref();
+        let find_report = |log| replica.get_checked_state(log)?.get_declarations().faults.as_deref();
+        // A successor log continues the faults of the abandoned one, and repeats them for the office.
+        let find_earlier_report = || directory.list_charger_logs(self.id).filter_map(find_report).last();
+        let reported = own_report.or_else(find_earlier_report).unwrap_or(&empty);
         let observed = &self.health.faults.observed;
         let true_time = time - 60 * i64::from(self.estimate_clock_offset(time));
         let count_minutes =
@@ -79,7 +83,8 @@ impl Charger {
         let report = merge_faults(&reported.faults, observed, count_minutes);
         let can_write =
             directory.can_write_format(LedgerFormat::VERSION_4) && state.get_write_budget() >= MIN_WRITE_BUDGET;
-        (can_write && report != *reported).then_some(report)
+        let is_changed = report != *reported || report != *own_report.unwrap_or(&empty);
+        (can_write && is_changed).then_some(report)
     }
 
     pub(crate) fn write_due_fault_report(&mut self, time: i64) {

@@ -80,8 +80,8 @@ type StationErrors = BTreeMap<(u32, String), (FaultCause, VendorCode)>;
 pub(crate) struct FaultTracker {
     /// By station ID.
     errors: BTreeMap<String, StationErrors>,
-    /// Monotonic seconds, by connector number and cause.
-    start_times: BTreeMap<(u16, FaultCause), u64>,
+    /// The faults of the last poll, by connector number and cause, with their starts in monotonic seconds.
+    faults: BTreeMap<(u16, FaultCause), (Fault, u64)>,
 }
 
 impl FaultTracker {
@@ -111,6 +111,17 @@ impl FaultTracker {
         errors.filter(|((id, _), _)| [0, connector.ocpp_id].contains(id)).map(|(_, error)| error.clone()).collect()
     }
 
+    /// Lists the error codes of the last poll that outlast `cause`. A tripped RCD often cuts the station's power, and a
+    /// station need not repeat its code, so the next phone may otherwise never learn the cause.
+    fn list_continued_errors(&self, connector: u16, cause: FaultCause) -> impl Iterator<Item = &Fault> {
+        let previous = self.faults.range((connector, FaultCause::GroundFailure)..=(connector, FaultCause::OtherError));
+        previous.map(|(_, (fault, _))| fault).filter(move |fault| match cause {
+            FaultCause::Offline => true,
+            FaultCause::Faulted => fault.is_out_of_service,
+            _ => false,
+        })
+    }
+
     /// Lists the current faults, and starts the duration of each new one.
     pub fn poll_faults(
         &mut self,
@@ -127,13 +138,19 @@ impl FaultTracker {
                         errors.clear();
                         Some(FaultCause::Offline)
                     }
-                    _ if !errors.is_empty() => None,
                     _ if suspensions.is_suspended(connector.number) => Some(FaultCause::FailedSessions),
+                    _ if !errors.is_empty() => None,
                     ConnectorState::Faulted => Some(FaultCause::Faulted),
                     ConnectorState::Unavailable => Some(FaultCause::Unavailable),
                     _ => None,
                 };
                 errors.extend(own_cause.map(|cause| (cause, VendorCode::default())));
+                if let Some(&worst_cause) = errors.keys().next() {
+                    for fault in self.list_continued_errors(connector.number, worst_cause) {
+                        errors.remove(&FaultCause::Faulted);
+                        faults.push(fault.clone());
+                    }
+                }
                 let (connector, is_out_of_service) = (connector.number, current.state >= ConnectorState::Unavailable);
                 let create_fault = |(cause, vendor_code)| Fault { connector, cause, is_out_of_service, vendor_code };
                 faults.extend(errors.into_iter().map(create_fault));
@@ -146,10 +163,11 @@ impl FaultTracker {
                 );
             }
         }
-        let previous_times = std::mem::take(&mut self.start_times);
+        let previous = std::mem::take(&mut self.faults);
         let add_duration = |fault: Fault| {
             let key = (fault.connector, fault.cause);
-            let start_time = *self.start_times.entry(key).or_insert(previous_times.get(&key).copied().unwrap_or(now));
+            let start_time = previous.get(&key).map_or(now, |&(_, start_time)| start_time);
+            self.faults.insert(key, (fault.clone(), start_time));
             ObservedFault { fault, duration_s: now - start_time }
         };
         faults.into_iter().map(add_duration).collect()

@@ -19,11 +19,14 @@ impl<'a> ConnectorFaults<'a> {
         Self { office }
     }
 
-    /// Returns the last fault report in the charger's log, final or not.
+    /// Returns the last fault report in the charger's log, final or not. An abandoned log counts until its successor has
+    /// an entry.
     pub fn find_report(self, charger: ChargerId) -> Option<&'a FaultReport> {
         let replica = self.office.node.get_replica();
-        let state = replica.get_checked_state(replica.get_directory().find_current_log(charger))?;
-        state.get_declarations().faults.as_deref()
+        let directory = replica.get_directory();
+        let logs = directory.list_charger_logs(charger).chain([directory.find_current_log(charger)]);
+        let states = logs.filter_map(|log| replica.get_checked_state(log));
+        states.filter(|state| state.get_length() > 0).last()?.get_declarations().faults.as_deref()
     }
 
     /// Lists each fault with its start time, the most severe first.

@@ -32,7 +32,7 @@ fn request_reset(harness: &mut Harness) {
 }
 
 #[test]
-fn error_code_lasts_until_the_next_status_and_keeps_its_duration() {
+fn error_code_lasts_until_another_cause_or_a_recovery_and_keeps_its_duration() {
     let mut harness = create_idle_station(Version::V16);
     send_error(&mut harness, 1, "Available", "HighTemperature");
     assert_eq!(list_faults(&mut harness), [(HighTemperature, false)]);
@@ -40,9 +40,11 @@ fn error_code_lasts_until_the_next_status_and_keeps_its_duration() {
     send_error(&mut harness, 1, "Faulted", "HighTemperature");
     assert_eq!(harness.system.poll_status().faults[0].duration_s, 90);
     for (status, error_code, expected) in [
-        ("Faulted", "NoError", vec![(Faulted, true)]),
+        ("Faulted", "NoError", vec![(HighTemperature, true)]),
         ("Faulted", "Offline", vec![(OtherError, true)]),
         ("Unavailable", "NoError", vec![(Unavailable, true)]),
+        ("Available", "WeakSignal", vec![(WeakSignal, false)]),
+        ("Faulted", "NoError", vec![(Faulted, true)]),
         ("Available", "NoError", vec![]),
     ] {
         send_error(&mut harness, 1, status, error_code);
@@ -64,14 +66,46 @@ fn problems_of_components_end_separately_and_survive_a_reconnection() {
     let mut harness = create_idle_station(Version::V201);
     ["FiscalMetering", "PowerContactor"].into_iter().for_each(|name| send_problem(&mut harness, name, "true"));
     harness.send_status("Faulted");
+    assert_eq!(list_faults(&mut harness), [(PowerSwitchFailure, true), (PowerMeterFailure, true)]);
     harness.system.handle_disconnect("north");
-    assert_eq!(list_faults(&mut harness), [(Offline, true)]);
+    assert_eq!(list_faults(&mut harness), [(PowerSwitchFailure, true), (PowerMeterFailure, true), (Offline, true)]);
     harness.connect();
     assert_eq!(list_faults(&mut harness), [(PowerSwitchFailure, true), (PowerMeterFailure, true)]);
     send_problem(&mut harness, "PowerContactor", "false");
     assert_eq!(list_faults(&mut harness), [(PowerMeterFailure, true)]);
     harness.send_status("Available");
     assert_eq!(list_faults(&mut harness), []);
+}
+
+#[test]
+fn cause_outlasts_a_power_cut_of_the_station_until_the_connector_recovers() {
+    let mut harness = create_idle_station(Version::V16);
+    send_error(&mut harness, 1, "Faulted", "GroundFailure");
+    assert_eq!(list_faults(&mut harness), [(GroundFailure, true)]);
+    harness.system.handle_disconnect("north");
+    harness.advance_time(700);
+    assert_eq!(list_faults(&mut harness), [(GroundFailure, true), (Offline, true)]);
+    harness.connect();
+    harness.send_call("BootNotification", json!({}));
+    send_error(&mut harness, 1, "Faulted", "NoError");
+    assert_eq!(list_faults(&mut harness), [(GroundFailure, true)]);
+    assert_eq!(harness.system.poll_status().faults[0].duration_s, 700);
+    send_error(&mut harness, 1, "Available", "NoError");
+    assert_eq!(list_faults(&mut harness), []);
+}
+
+#[test]
+fn warning_does_not_hide_a_suspension() {
+    let mut harness = create_idle_station(Version::V16);
+    for sequence in 6..20 {
+        if harness.is_selling() {
+            harness.add_payment(sequence, 1_000);
+            harness.send_start(1_000);
+            harness.send_stop(json!(1_000));
+            send_error(&mut harness, 1, "Available", "WeakSignal");
+        }
+    }
+    assert_eq!(list_faults(&mut harness), [(WeakSignal, true), (FailedSessions, true)]);
 }
 
 #[test]

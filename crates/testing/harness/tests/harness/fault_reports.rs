@@ -2,10 +2,12 @@
 
 use cowbridge_harness::Cooperative;
 use cowbridge_ledger::LogState;
+use cowbridge_office::ConnectorFaults;
 use cowbridge_protocol::FaultCause::{self, Faulted, GroundFailure, HighTemperature, Offline};
 use cowbridge_protocol::{ChargerId, DriverId, Fault, ObservedFault, VendorCode};
 
 use crate::format_activation::{activate_format, found_at_format_3};
+use crate::successor_logs::abandon_logs;
 
 const CHARGER: ChargerId = ChargerId(0);
 
@@ -63,6 +65,32 @@ fn fault_keeps_its_cause_and_start_through_restarts_until_its_repair() {
     assert_eq!(fetch_faults(&mut cooperative), [(HighTemperature, start_minute)]);
     visit_charger(&mut cooperative, &[]);
     assert_eq!(fetch_faults(&mut cooperative), []);
+}
+
+#[test]
+fn fault_keeps_its_cause_and_start_in_a_successor_log_until_its_repair() {
+    let list_office_faults = |cooperative: &Cooperative| {
+        let faults = ConnectorFaults::new(&cooperative.office).list_faults(CHARGER);
+        Vec::from_iter(faults.map(|(fault, start_time)| (fault.cause, start_time)))
+    };
+    for is_repaired in [false, true] {
+        let mut cooperative = create_cooperative();
+        visit_charger(&mut cooperative, &[(GroundFailure, 0)]);
+        cooperative.send_courier_to_office();
+        let reported = list_office_faults(&cooperative);
+        assert_eq!(reported.len(), 1);
+        cooperative.time += 86_400;
+        let successor = abandon_logs(&mut cooperative, [CHARGER]);
+        assert_eq!(list_office_faults(&cooperative), reported);
+        cooperative.send_courier_to_office();
+        // After a repair, a short disconnection must not revive the fault of the abandoned log.
+        for cause in [(!is_repaired).then_some(Faulted), Some(Offline)] {
+            visit_charger(&mut cooperative, &Vec::from_iter(cause.map(|cause| (cause, 5))));
+            assert_eq!(cooperative.machines[0].charger.get_id(), successor);
+            cooperative.send_courier_to_office();
+            assert_eq!(list_office_faults(&cooperative), if is_repaired { &[][..] } else { &reported });
+        }
+    }
 }
 
 #[test]
