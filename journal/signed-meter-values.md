@@ -16,6 +16,6 @@ A station's `context` is often missing, so the signed reasons of the readings (`
 
 The phone always stores the last record of a batch, even a duplicate. It first stored only new ones: a charger that had lost the phone's last record then repeated its oldest 32 KiB at every visit, and a driver with more than about 20 sessions there got nothing new.
 
-**Checked against the Transparenzsoftware 1.4.1** (its OCMF verifier and command-line processor, built without the SML and RSA formats). It verifies the simulated meter's export. The first transaction of each of 23 of its sample files went through a station, a charger and a phone: all arrive, and 15 verify. It also refuses the other 8 as it ships them. The first run, with 13, had lost records that begin with white space, and had exported a key in Base64 as text, with which a genuine record looks forged.
+**Checked against the Transparenzsoftware 1.4.1** (its OCMF verifier and command-line processor, built without the SML and RSA formats). It verifies the simulated meter's export. The first transaction of each of 23 of its sample files went through a station, a charger and a phone: all arrive, and 15 verify. It also refuses the other 8 as it ships them. The first run had lost records that begin with white space, and had exported a key in Base64 as text, with which a genuine record looks forged.
 
 **Limits.** A start record that an OCPP 2.0.1 station sends before the payment is only in memory until then. A record that arrives after both the session's close and a restart is dropped, unless an earlier record names the payer. No real meter has been tried.
