@@ -32,14 +32,19 @@ A payment is a number of links of a hash chain, and round amounts have short cod
 
 ## Measured
 
-`medium` with `--chargers 40 --window-bytes 45000`, seeds 71 and 72, 65,000 contacts each. Every third charger has the second tariff. Prices are by day and by night, in percent of the base price. The top-ups are the same in every run, so higher prices leave drivers with too little credit.
+`medium` with `--chargers 40 --window-bytes 45000`, seeds 71 and 72, 65,000 contacts each. Every third charger has the second tariff. Prices are by day and by night, in percent of the base price. With raised top-ups, each driver buys as much more credit as their sessions cost more.
 
-| Tariffs | Bytes per session until final | Of records | Served share |
-| --- | --- | --- | --- |
-| None | 5.25, 5.26 | 0.69, 0.70 | 97.6%, 97.6% |
-| 100/75 and 150/112 | 5.30, 5.35 | 0.71, 0.73 | 94.3%, 93.9% |
-| 137/58 and 111/83 | 5.92, 5.94 | 0.72, 0.73 | 92.7%, 92.7% |
-| 100/75 and 87/58, seed 71 only | 5.28 | 0.71 | 97.2% |
+| Tariffs | Top-ups | Bytes per session until final | Of records | Served share |
+| --- | --- | --- | --- | --- |
+| None | | 5.25, 5.26 | 0.69, 0.70 | 97.6%, 97.6% |
+| 100/75 and 150/112 | Unchanged | 5.75, 5.79 | 0.71, 0.72 | 95.1%, 94.9% |
+| The same, seed 71 only | Raised by 16% | 5.69 | 0.73 | 97.4% |
+| 137/58 and 111/83 | Unchanged | 6.42, 6.40 | 0.71, 0.72 | 93.5%, 93.6% |
+| The same | Raised by 25% | 6.29, 6.28 | 0.73, 0.74 | 96.8%, 96.8% |
+
+Round prices cost half a byte. Prices that make almost every amount odd miss the limit of one byte, by 0.02 to 0.17.
+
+The first measurement had 5.30 bytes and 94.3% for the second row, and blamed the top-ups alone. But raised top-ups gave only 96.7%, while the same debits without any tariff gave 97.3%. The simulator had handed the tariff records to founding wallets as allowances, and a wallet with an allowance moves no surplus: 345 transfers instead of 1,198. That hid bytes too. Real wallets were not affected. Of the 2.5 points that remain, 2.3 are top-ups that did not follow the prices, and 0.17 the rounding of the authorization.
 
 Three tariffs, assigned at random to 18,000 chargers, take 7.1 kB of records.
 
@@ -58,4 +63,18 @@ Three tariffs, assigned at random to 18,000 chargers, take 7.1 kB of records.
 
 - Two connectors with different prices that alternate in one log need a selection for most sessions, which adds about one more byte to them.
 - Windows are times of day. There are none for weekdays, and no fee per session or minute.
-- A host's rate is checked against prices when it is set, and not when a price is lowered later.
+- The phone knows the quoted rate, but cannot read the entry, and a link of a hash chain cannot name a rate. So nothing ties the logged rate to the quoted one. A signed payment would, at 64 bytes per session.
+
+## Review
+
+A second model read the code and the tests. No existing assertion had changed, and the new tests are strict. These rules were wrong, and each has a test now.
+
+| Was | Consequence | Rule |
+| --- | --- | --- |
+| A limit in money compared only the price | A charger could cite the same price under a scheduled lower base price, and take more credit | The phone restates the rate at its own base price |
+| A successor inherited its predecessor's later records too | A former host's new rate was paid to the next host | It inherits what was signed before its enrolment |
+| The standard price was plausible at any hour | A charger could log it during a more expensive window, with true dates | Only if its log reports a clock from before the founding |
+| Such a clock selected the version at the signing time | Scheduled prices never began, and an honest host's payout was withheld | The entry's date selects the version |
+| A base price could change during a hold | New credit was spent at the old ratio, above the shown price | Refused, unless it repeats a lost change |
+| A corrected payee was a new host | Fixing a typing error ended the host's rate | A renamed host keeps it |
+| An import ignored the exported column `from` | A scheduled change applied at once | The row is refused |

@@ -21,6 +21,16 @@ def old_executable() -> str:
     return os.environ["COWBRIDGE_0_4_0"]
 
 
+def restart_upgraded(cooperative: Cooperative, name: str, executable: str) -> None:
+    cooperative.stop_process(name)
+    cooperative.executable = executable
+    if name == "office":
+        cooperative.start_office()
+    else:
+        cooperative.start_process(name, "charger", "run", f"--config={name}/charger.toml")
+        cooperative.addresses[name] = cooperative.wait_for_event(name, "listening for phones")["address"]
+
+
 def test_every_sale_succeeds_and_becomes_final_during_a_rolling_upgrade(
     old_executable: str, cowbridge_executable: str
 ) -> None:
@@ -34,15 +44,6 @@ def test_activation_waits_for_old_chargers_and_not_for_old_phones(
     old_executable: str, cowbridge_executable: str, tmp_path: Path
 ) -> None:
     cooperative = Cooperative(old_executable, tmp_path)
-
-    def restart_upgraded(name: str) -> None:
-        cooperative.stop_process(name)
-        cooperative.executable = cowbridge_executable
-        if name == "office":
-            cooperative.start_office()
-        else:
-            cooperative.start_process(name, "charger", "run", f"--config={name}/charger.toml")
-            cooperative.addresses[name] = cooperative.wait_for_event(name, "listening for phones")["address"]
 
     def sell_with_old_phones_and_count_final_payments() -> int:
         cooperative.executable = old_executable
@@ -58,14 +59,50 @@ def test_activation_waits_for_old_chargers_and_not_for_old_phones(
         cooperative.fund_phone()
         cooperative.start_all()
         for name in ["office", *CHARGERS[:-1]]:
-            restart_upgraded(name)
+            restart_upgraded(cooperative, name, cowbridge_executable)
         assert sell_with_old_phones_and_count_final_payments() == 1
         assert "1 chargers have not reported" in cooperative.get_office_error("activate-format")
 
-        restart_upgraded(CHARGERS[-1])
+        restart_upgraded(cooperative, CHARGERS[-1], cowbridge_executable)
         assert sell_with_old_phones_and_count_final_payments() == 2
         assert cooperative.run_office("activate-format")["active_format"] == 4
         assert sell_with_old_phones_and_count_final_payments() == 3
+    finally:
+        for name in list(cooperative.processes):
+            cooperative.stop_process(name)
+
+
+def test_tariff_applies_to_upgraded_books_logs_and_wallets(
+    old_executable: str, cowbridge_executable: str, tmp_path: Path
+) -> None:
+    cooperative = Cooperative(old_executable, tmp_path)
+    tariff = ["tariff", "set", "fast", "--price-minor-per-kwh=60", "--payout-minor-per-kwh=45"]
+    try:
+        cooperative.fund_phone()
+        cooperative.start_all()
+        cooperative.plug_in("phone", "C0", "--kwh=1")
+        cooperative.spread_updates()
+        for name in ["office", *CHARGERS]:
+            restart_upgraded(cooperative, name, cowbridge_executable)
+        assert "format" in cooperative.get_office_error(*tariff)
+        cooperative.spread_updates()
+        cooperative.run_office("activate-format")
+        cooperative.run_office(*tariff)
+        cooperative.run_office("tariff", "assign", "fast", "--default")
+        # The wallet caches the records while it is still of release 0.4.0.
+        cooperative.executable = old_executable
+        cooperative.plug_in("phone", "office")
+        cooperative.executable = cowbridge_executable
+        for name in ["office", "C0"]:
+            cooperative.plug_in("courier", name)
+        receipt = cooperative.plug_in("phone", "C0", "--kwh=2", "--max-price-minor-per-kwh=60")["receipt"]
+        assert (receipt["paid_wh"], receipt["limit_wh"]) == (3_000, 2_000)
+        cooperative.spread_updates()
+        sessions = cooperative.run_office("statement", "M1")["sessions"]
+        assert [(row["price_minor_per_kwh"], row["cost_minor"]) for row in sessions] == [(40, 40), (60, 120)]
+        [payout] = cooperative.run_office("payouts")
+        assert (payout["sold_wh"], payout["payable_minor"]) == (3_000, 30 + 90)
+        assert cooperative.get_terms_wh()[:2] == [50_000, 4_000]
     finally:
         for name in list(cooperative.processes):
             cooperative.stop_process(name)

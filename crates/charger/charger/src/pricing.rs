@@ -19,7 +19,8 @@ pub(crate) struct QuotedPrice {
 }
 
 impl Charger {
-    /// A clock that is before the founding is certainly wrong, and selects the standard price.
+    /// A clock that is before the founding is certainly wrong, and selects the standard price. The entry's date then
+    /// selects the version, so that scheduled changes still take effect.
     pub(crate) fn quote_price(&self, connector: u16, time: i64) -> QuotedPrice {
         let directory = self.node.get_replica().get_directory();
         let tariffs =
@@ -28,6 +29,7 @@ impl Charger {
             if time >= directory.get_roster().start_time {
                 return tariffs.find_rate_id(connector, time);
             }
+            let time = self.node.correct_entry_time(time);
             let (record, tariff) = tariffs.find_tariff(connector, time)?;
             Some(RateId { record, index: tariff.find_standard_index(time)? })
         });
@@ -52,7 +54,8 @@ impl Charger {
     /// Returns the quote of `price` for a phone that holds `known_records`.
     pub(crate) fn build_quote(&self, price: &QuotedPrice, connector: u16, known_records: &[RecordNumber]) -> Quote {
         let directory = self.node.get_replica().get_directory();
-        let deciding_records = directory.get_charger_tariffs(self.id).list_deciding_records(connector, price.time);
+        let time = self.node.correct_entry_time(price.time);
+        let deciding_records = directory.get_charger_tariffs(self.id).list_deciding_records(connector, time);
         let numbers = deciding_records.into_iter().map(|(number, _)| number).filter(|it| !known_records.contains(it));
         let records = numbers.filter_map(|number| directory.get_public_record(number).cloned()).collect();
         Quote { rate: price.id, records, receipt_rates: Vec::new() }

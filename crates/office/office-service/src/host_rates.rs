@@ -1,6 +1,6 @@
 //! Hosts' own payout rates. Their records name chargers and no host, so this keeps them in step with the hosts.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{bail, ensure};
 use cowbridge_office::{NO_TARIFF_NAME, TariffDrafts, TariffError, TariffSigner, normalize_text};
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::imports::InputFile;
 use crate::prices::MAX_PRICE_MINOR;
-use crate::tariffs::begin_change;
+use crate::tariffs::{begin_change, require_unscheduled_row};
 use crate::{Command, Context};
 
 /// Returns the date of an entry that is written at `time`, which has whole minutes.
@@ -86,17 +86,29 @@ fn change_rates(
 }
 
 /// Gives each charger whose host differs from `former_hosts` the rates of that host's other chargers, or none.
-pub(crate) fn follow_hosts(context: &mut Context, former_hosts: &BTreeMap<ChargerId, String>) -> anyhow::Result<()> {
+///
+/// A host is only renamed, and keeps their rates, if a new payee takes the earnings of `reassigned_chargers` and no
+/// charger in service is left under the former name.
+pub(crate) fn follow_hosts(
+    context: &mut Context,
+    former_hosts: &BTreeMap<ChargerId, String>,
+    reassigned_chargers: &BTreeSet<ChargerId>,
+) -> anyhow::Result<()> {
     let (drafts, start_time) = (TariffDrafts::new(&context.books.office), round_to_entry_time(context, context.time));
     if context.is_dry_run || drafts.get_directory().get_tariffs().list_host_payouts().next().is_none() {
         return Ok(());
     }
     let siblings = HashMap::<_, _>::from_iter(former_hosts.iter().map(|(&id, payee)| (compute_match_key(payee), id)));
-    let mut changes = Vec::new();
-    for (charger, payee) in SaleTermIndex::new(&context.books.treasury).list_hosts()? {
+    let (hosts, mut changes) = (SaleTermIndex::new(&context.books.treasury).list_hosts()?, Vec::new());
+    let active_hosts = hosts.iter().filter(|&(&charger, _)| !drafts.get_directory().is_retired(charger));
+    let active_keys = HashSet::<_>::from_iter(active_hosts.map(|(_, payee)| compute_match_key(payee)));
+    for (charger, payee) in hosts {
         let (former_host, sibling) = (former_hosts.get(&charger), siblings.get(&compute_match_key(&payee)));
         // A restored office may learn of a host after the rate that it has signed for them.
-        if former_host == Some(&payee) || former_host.is_none() && sibling.is_none() {
+        let is_same_host = former_host.is_none_or(|former_host| {
+            reassigned_chargers.contains(&charger) && !active_keys.contains(&compute_match_key(former_host))
+        });
+        if former_host == Some(&payee) || is_same_host && sibling.is_none() {
             continue;
         }
         let schedule = sibling.map_or(vec![(start_time, None)], |&id| drafts.list_payout_schedule(id, start_time));
@@ -153,6 +165,7 @@ impl Command for ImportHostRates {
         let (mut rates, mut row_numbers) = (Vec::new(), HashMap::new());
         let report = table.visit_all_rows(|row| -> Result<(), TreasuryError> {
             let [payee_cell, rate_cell] = ["payee", "payout_per_kwh"].map(|column| row.get_cell(column));
+            require_unscheduled_row(row)?;
             let key = compute_match_key(payee_cell.require_text()?);
             let chargers = hosts.get(&key).ok_or_else(|| payee_cell.reject("is the host of no charger"))?;
             if let Some(first) = row_numbers.insert(key, row.get_number()) {

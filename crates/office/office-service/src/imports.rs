@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context as _, ensure};
+use cowbridge_office::HostEventKind;
 use cowbridge_treasury::banking::ListFile;
 use cowbridge_treasury::{CsvImporter, ImportSummary, PaymentImporter, SaleTermIndex, Tenures};
 use serde::{Deserialize, Serialize};
@@ -84,10 +85,14 @@ impl Command for ImportChargers {
         Tenures::new(treasury).apply_records(office)?;
         let former_hosts = SaleTermIndex::new(treasury).list_hosts()?;
         let mut summary = CsvImporter::new(treasury).import_sites(&file.name, &file.bytes, time)?;
+        let mut reassigned_chargers = std::collections::BTreeSet::new();
         for (charger, events) in std::mem::take(&mut summary.host_events).iter().filter(|_| !context.is_dry_run) {
+            if events.iter().any(|event| matches!(event.kind, HostEventKind::Reassignment { .. })) {
+                reassigned_chargers.insert(*charger);
+            }
             office.sign_host_events(*charger, events, time)?;
         }
-        crate::host_rates::follow_hosts(context, &former_hosts).map(|()| summary)
+        crate::host_rates::follow_hosts(context, &former_hosts, &reassigned_chargers).map(|()| summary)
     }
 }
 

@@ -4,7 +4,7 @@ use anyhow::ensure;
 use cowbridge_treasury::{Currency, Prices, Tariff, TariffState};
 use serde::{Deserialize, Serialize};
 
-use crate::tariffs::renew_tariffs;
+use crate::tariffs::{renew_tariffs, require_renewable_tariffs};
 use crate::{Command, Context};
 
 /// Keeps energy times price within 64 bits for up to 90 GWh.
@@ -91,6 +91,10 @@ impl Command for SetPrice {
                 row.tariff.effective_time > effective_time && rates != (price_minor_per_kwh, payout_minor_per_kwh)
             }
         });
+        // A change with an earlier date repeats one that a restore has lost. Its tariffs return with their records.
+        if effective_time >= context.time {
+            require_renewable_tariffs(context)?;
+        }
         renew_tariffs(context, None)?;
         Ok(PriceChange { tariff, previous, next: next.map(|row| row.tariff) })
     }

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context as _, ensure};
+use anyhow::{Context as _, bail, ensure};
 pub use cowbridge_office::NO_TARIFF_NAME;
 use cowbridge_office::{ConnectorTariffs, PriceBasis, TariffChange, TariffDrafts, TariffSigner};
 use cowbridge_protocol::{ChargerId, NamedTariff, TariffPrices, TariffVersion, TimeWindow};
-use cowbridge_tables::Table;
+use cowbridge_tables::{Row, Table, TableError};
 use cowbridge_treasury::{ChargerIndex, DAY_S, ImportSummary, Prices, TariffState, Treasury, TreasuryError};
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,28 @@ pub(crate) fn begin_change(context: &mut Context, effective_time: Option<i64>) -
     context.books.require_all_records()?;
     context.books.refresh_chargers(context.time)?;
     Ok(effective_time.max(context.time))
+}
+
+/// Fails if `row` is a scheduled change in an exported list. An import has one start, so it would apply too early.
+pub(crate) fn require_unscheduled_row(row: &Row) -> Result<(), TableError> {
+    let cell = row.get_cell("from");
+    match cell.parse_optional(|cell| cell.require_text())? {
+        Some(text) if !text.eq_ignore_ascii_case("now") => {
+            Err(cell
+                .reject("is a start for one row. Import such rows in a separate file without it, and state the date"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Fails if the base prices in the treasury have outdated a tariff that a hold keeps the office from signing again.
+/// Drivers would buy credit at the new price, spend it at the old ratio, and pay more than the tariff's price.
+pub(crate) fn require_renewable_tariffs(context: &Context) -> anyhow::Result<()> {
+    let Err(hold) = context.books.require_all_records() else { return Ok(()) };
+    let basis = load_price_basis(&context.books.treasury, context.time)?;
+    let renewals = TariffDrafts::new(&context.books.office).draft_renewals(&basis, i64::MAX, context.time)?;
+    let Some(NamedTariff { name, .. }) = renewals.first() else { return Ok(()) };
+    bail!("tariff {name:?} depends on the base price: {hold}. To repeat a lost change, state its original date")
 }
 
 /// Signs the tariffs again whose records do not fit the base price or their time zone, of those that are `min_age_s` old.
@@ -203,6 +225,7 @@ impl Command for ImportTariffs {
         let (mut changes, mut row_numbers) = (BTreeMap::<_, ConnectorTariffs>::new(), BTreeMap::new());
         let report = table.visit_all_rows(|row| -> Result<(), TreasuryError> {
             let [charger_cell, tariff_cell] = ["charger_id", "tariff"].map(|column| row.get_cell(column));
+            require_unscheduled_row(row)?;
             let connector = row.get_cell("connector").parse_optional(|cell| cell.parse_integer())?.unwrap_or(0);
             let charger = ChargerIndex::new(&context.books.treasury).find_charger(charger_cell.require_text()?)?;
             let (charger, _) = charger.ok_or_else(|| charger_cell.reject("is not in the roster"))?;

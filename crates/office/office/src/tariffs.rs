@@ -110,7 +110,8 @@ fn renew_tariff(mut tariff: NamedTariff, basis: &PriceBasis, time: i64) -> Resul
     Ok(NamedTariff { signing_time: time, currency, decimal_places, base_prices, utc_offsets, ..tariff })
 }
 
-/// Returns whether `renewed` has another base price than `tariff` at some time, or another offset in the near future.
+/// Returns whether `renewed` has another currency than `tariff`, another base price at some time, or another offset in the
+/// near future.
 fn is_outdated(tariff: &NamedTariff, renewed: &NamedTariff) -> bool {
     let time = renewed.signing_time;
     let has_other_base = [tariff, renewed].iter().flat_map(|it| &it.base_prices).any(|&(start_time, _)| {
@@ -121,7 +122,7 @@ fn is_outdated(tariff: &NamedTariff, renewed: &NamedTariff) -> bool {
     let has_other_offset = times
         .filter(|it| (time..time + OFFSET_HORIZON_S / 2).contains(it))
         .any(|it| tariff.utc_offsets.find_offset_minutes(it) != renewed.utc_offsets.find_offset_minutes(it));
-    has_other_base || has_other_offset
+    has_other_base || has_other_offset || tariff.format_amount(1) != renewed.format_amount(1)
 }
 
 fn check_version(tariff: &NamedTariff, version: &TariffVersion, allows_loss: bool) -> Result<(), TariffError> {

@@ -39,6 +39,17 @@ pub(crate) struct ExcessivePrice {
     pub signed_rate: Option<Rate>,
 }
 
+/// Returns `rate` with the price that its debit has at `base_rate`, rounded up, if that is higher. A record has rates for
+/// past and scheduled base prices too, and the same price under a lower one takes more credit.
+fn restate_rate(rate: Rate, Rate { base_minor_per_kwh, .. }: Rate) -> Rate {
+    if rate.base_minor_per_kwh >= base_minor_per_kwh {
+        return rate;
+    }
+    let price = (u64::from(rate.price_minor_per_kwh.max(1)) * u64::from(base_minor_per_kwh))
+        .div_ceil(rate.base_minor_per_kwh.max(1).into());
+    Rate { price_minor_per_kwh: price.try_into().unwrap_or(u32::MAX), base_minor_per_kwh }
+}
+
 impl PriceCheck {
     /// Without `limit`, the limit is the price by the phone's own clock.
     pub fn new(phone: &Phone, charger: ChargerId, plug_in: PlugIn, limit: Option<PriceLimit>) -> Self {
@@ -90,7 +101,8 @@ impl PriceCheck {
                 .ok_or(ExcessivePrice { signed_rate: None })
         };
         let quoted_rate = self.quoted_id.map(verify_rate).transpose()?;
-        let signed_rate = quoted_rate.or_else(|| phone.find_base_rate(time));
+        let base_rate = phone.find_base_rate(time);
+        let signed_rate = quoted_rate.map(|rate| base_rate.map_or(rate, |base| restate_rate(rate, base))).or(base_rate);
         let is_excessive = match self.limit {
             PriceLimit::Rate(limit) => quoted_rate.unwrap_or_default().exceeds(limit),
             PriceLimit::MinorPerKwh(limit) => signed_rate.is_some_and(|rate| rate.price_minor_per_kwh > limit),

@@ -195,7 +195,13 @@ impl World {
         phone.learn_history(histories.list_visits(driver))?;
         if let Some(member) = self.network.openings.get_member(DriverId(driver)) {
             phone.adopt_genesis(self.region.clone(), DriverId(driver), member)?;
-            phone.adopt_founding_allowances(&self.founding_allowances)?;
+            // The records of tariffs must not stay among the wallet's allowances: a wallet with one moves no surplus.
+            let (tariffs, allowances): (Vec<_>, Vec<_>) =
+                self.founding_allowances.iter().cloned().partition(|slip| slip.chargers.is_empty());
+            if !tariffs.is_empty() {
+                phone.adopt_founding_allowances(&tariffs)?;
+            }
+            phone.adopt_founding_allowances(&allowances)?;
         }
         Ok(phone)
     }

@@ -96,7 +96,7 @@ impl Node {
 
     /// Returns the time with which to date an entry. A clock that is before the founding is certainly wrong, so the
     /// visitors' clocks replace it.
-    pub(super) fn correct_entry_time(&self, time: i64) -> i64 {
+    pub fn correct_entry_time(&self, time: i64) -> i64 {
         let report = self.reporting.current.filter(|_| time < self.replica.get_directory().get_roster().start_time);
         time - 60 * report.map_or(0, |report| i64::from(report.clock_offset_minutes))
     }

@@ -77,23 +77,36 @@ impl Tariffs {
     }
 }
 
+/// A charger and those whose site it has taken over, each with the highest number of a record that it passes on.
+struct SiteChargers(Vec<(ChargerId, RecordNumber)>);
+
+impl SiteChargers {
+    fn is_named(&self, number: RecordNumber, list: &ChargerList) -> bool {
+        self.0.iter().any(|&(charger, max_number)| number <= max_number && list.contains(charger))
+    }
+}
+
 /// The records that concern one charger.
 pub struct ChargerTariffs<'a> {
     tariffs: &'a Tariffs,
-    /// The charger, and those whose site it has taken over.
-    chargers: Vec<ChargerId>,
-    /// Those that name one of `chargers`, and those of default tariffs. Newest first.
+    site: SiteChargers,
+    /// Those that apply to `site`, and those of default tariffs. Newest first.
     assignments: Vec<(RecordNumber, &'a TariffAssignment)>,
 }
 
 impl Directory {
-    /// A successor log, or a charger that replaces another, inherits the assignments and the host's rate.
+    /// A successor log, or a charger that replaces another, inherits the assignments and the host's rate as they were
+    /// at its enrolment. A later record for its predecessor may be meant for another host or another kind of station.
     pub fn get_charger_tariffs(&self, charger: ChargerId) -> ChargerTariffs<'_> {
-        let (tariffs, chargers) = (self.get_tariffs(), Vec::from_iter(self.list_site_chargers(charger)));
+        let chargers = self.list_site_chargers(charger).scan(RecordNumber::MAX, |max_number, charger| {
+            let enrolment_number = self.get_enrolment(charger).map_or(*max_number, |record| record.value.number);
+            Some((charger, std::mem::replace(max_number, enrolment_number)))
+        });
+        let (tariffs, site) = (self.get_tariffs(), SiteChargers(chargers.collect()));
         let assignments = tariffs.assignments.iter().rev().map(|(&number, assignment)| (number, &**assignment));
-        let is_named = |list: &ChargerList| chargers.iter().any(|&charger| list.contains(charger));
-        let assignments = assignments.filter(|(_, it)| it.chargers.as_ref().is_none_or(is_named)).collect();
-        ChargerTariffs { tariffs, chargers, assignments }
+        let assignments =
+            assignments.filter(|&(number, it)| it.chargers.as_ref().is_none_or(|list| site.is_named(number, list)));
+        ChargerTariffs { tariffs, assignments: assignments.collect(), site }
     }
 }
 
@@ -168,12 +181,11 @@ impl<'a> ChargerTariffs<'a> {
 
     /// Lists the host's own rates with their start times, newest record first. `None` ends a rate.
     pub fn list_host_payouts(&self) -> Vec<(i64, Option<u32>)> {
-        let find_rate = |payouts: &Arc<HostPayouts>| {
-            let mut rates = payouts.rates.iter();
-            let &(rate, _) = rates.find(|(_, list)| self.chargers.iter().any(|&charger| list.contains(charger)))?;
+        let find_rate = |(&number, payouts): (&RecordNumber, &Arc<HostPayouts>)| {
+            let &(rate, _) = payouts.rates.iter().find(|(_, list)| self.site.is_named(number, list))?;
             Some((payouts.start_time, rate))
         };
-        self.tariffs.host_payouts.values().rev().filter_map(find_rate).collect()
+        self.tariffs.host_payouts.iter().rev().filter_map(find_rate).collect()
     }
 
     /// Returns a function from the rate that the log has selected for a payment, and the time of that entry, to the
@@ -190,15 +202,15 @@ impl<'a> ChargerTariffs<'a> {
     }
 
     /// Returns whether an honest charger can have selected `id` for a payment at `time`, if it lacks at most the records of
-    /// the last [`MAX_TARIFF_DELAY_S`]. One whose clock is certainly wrong selects the standard price at any time of day.
-    pub fn is_plausible_selection(&self, id: Option<RateId>, time: i64) -> bool {
+    /// the last [`MAX_TARIFF_DELAY_S`]. With `is_clock_unset`, it may select the standard price at any time of day.
+    pub fn is_plausible_selection(&self, id: Option<RateId>, time: i64, is_clock_unset: bool) -> bool {
         if id == self.find_rate_id(0, time) {
             return true;
         }
         let due_time = time - MAX_TARIFF_DELAY_S;
         let is_match = |(record, tariff): (RecordNumber, &NamedTariff), time| {
-            let indexes = [tariff.find_rate_index(time), tariff.find_standard_index(time)];
-            indexes.into_iter().any(|index| id == index.map(|index| RateId { record, index }))
+            let is_selected = |index: Option<u32>| id == index.map(|index| RateId { record, index });
+            is_selected(tariff.find_rate_index(time)) || is_clock_unset && is_selected(tariff.find_standard_index(time))
         };
         let is_plausible_under = |name: Option<&str>, time| {
             for definition in name.into_iter().flat_map(|name| self.tariffs.list_definitions(name)) {

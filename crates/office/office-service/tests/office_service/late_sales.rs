@@ -18,6 +18,7 @@ use cowbridge_treasury::{Caveat, Correction, DAY_S, LateSaleState, SessionKey};
 
 use crate::cooperative::{Cooperative, build_price};
 use crate::retirements::{list_alarm_kinds, schedule_retirement};
+use crate::tariffs::{HOUR_S, build_assignment, build_tariff};
 
 /// Member 0 has 100 kWh at C5.
 fn create_cooperative() -> Cooperative {
@@ -85,6 +86,26 @@ fn late_sale_waits_for_the_treasurer_and_is_booked_once() {
         cooperative.spread_updates_among(0..5);
     }
     cooperative.call(ClosePeriod::default());
+}
+
+#[test]
+fn late_sale_costs_and_pays_by_its_tariff() {
+    let mut cooperative = create_cooperative();
+    cooperative.advance_time(8 * HOUR_S);
+    cooperative.call(build_tariff(60, 45));
+    cooperative.call(build_assignment("fast", &["C5"], 0));
+    cooperative.visit_office(0);
+    let sequence = cooperative.plug_in(0, 5, 30_000).unwrap().sequence;
+    cooperative.close_session(5, sequence, 20_000);
+    cooperative.plug_in(0, 5, 0);
+    retire_charger(&mut cooperative);
+    deliver_entries(&mut cooperative);
+    cooperative.call(build_tariff(80, 70));
+    cooperative.call(build_decision(None, true));
+    assert_eq!(sum_payouts_minor(&cooperative), 900);
+    assert_eq!(cooperative.get_balances_minor([Chargebacks, Losses]), [1_200, 0]);
+    let session = cooperative.get_statement(0, None).sessions.remove(0);
+    assert_eq!((session.energy_wh, session.price_minor_per_kwh, session.cost_minor), (Some(20_000), Some(60), 1_200));
 }
 
 #[test]

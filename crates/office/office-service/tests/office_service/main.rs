@@ -20,6 +20,7 @@ mod known_issues;
 mod known_issues_books;
 mod known_issues_reserves;
 mod known_issues_restores;
+mod known_issues_tariffs;
 mod late_histories;
 mod late_sales;
 mod lost_assignments;

@@ -1,8 +1,11 @@
 //! The books under tariffs and hosts' own rates.
 
+use cowbridge_charger::BlockingContact;
 use cowbridge_harness::complete_contact;
+use cowbridge_office_service::charger_replacement::ReplaceCharger;
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::host_rates::{ImportHostRates, ListHostRates, SetHostRate};
+use cowbridge_office_service::imports::ImportChargers;
 use cowbridge_office_service::money::ClosePeriod;
 use cowbridge_office_service::prices::SetPrice;
 use cowbridge_office_service::reports::ListPayouts;
@@ -10,21 +13,23 @@ use cowbridge_office_service::restore::Resume;
 use cowbridge_office_service::tariffs::{
     AssignTariff, ImportTariffs, ListNamedTariffs, SetTariff, WithdrawTariff, parse_window,
 };
+use cowbridge_phone::{PhoneContact, PlugIn, PriceLimit};
 use cowbridge_protocol::TariffPrices;
+use cowbridge_sync::DEFAULT_WINDOW_BYTES;
 use cowbridge_treasury::{Account, DAY_S};
 
 use crate::cooperative::{Cooperative, build_file, build_price};
-use crate::host_changes::{create_cooperative, set_host};
+use crate::host_changes::{correct_host, create_cooperative, set_host};
 use crate::retirements::list_alarm_kinds;
 
-const HOUR_S: i64 = 3_600;
+pub const HOUR_S: i64 = 3_600;
 
 fn build_prices(price_minor_per_kwh: u32, payout_minor_per_kwh: u32) -> TariffPrices {
     TariffPrices { price_minor_per_kwh, payout_minor_per_kwh }
 }
 
 /// From 22:00 to 06:00, a kWh costs 0.30 and its host gets 0.20.
-fn build_tariff(price_minor_per_kwh: u32, payout_minor_per_kwh: u32) -> SetTariff {
+pub fn build_tariff(price_minor_per_kwh: u32, payout_minor_per_kwh: u32) -> SetTariff {
     SetTariff {
         name: "fast".into(),
         standard_prices: build_prices(price_minor_per_kwh, payout_minor_per_kwh),
@@ -35,17 +40,17 @@ fn build_tariff(price_minor_per_kwh: u32, payout_minor_per_kwh: u32) -> SetTarif
     }
 }
 
-fn build_assignment(name: &str, chargers: &[&str], connector: u16) -> AssignTariff {
+pub fn build_assignment(name: &str, chargers: &[&str], connector: u16) -> AssignTariff {
     let chargers = Some(chargers.iter().map(|&name| name.into()).collect());
     AssignTariff { name: name.into(), chargers, connector, effective_time: None }
 }
 
-fn build_host_rate(payee: &str, payout_minor_per_kwh: Option<u32>) -> SetHostRate {
+pub fn build_host_rate(payee: &str, payout_minor_per_kwh: Option<u32>) -> SetHostRate {
     SetHostRate { payee: payee.into(), payout_minor_per_kwh, effective_time: None, allows_loss: false }
 }
 
 /// At 08:00, member 0 has 250 kWh at C5, whose host is Dairy. It costs 0.60 by day, of which its host gets 0.45.
-fn create_priced_cooperative() -> Cooperative {
+pub fn create_priced_cooperative() -> Cooperative {
     let cooperative = create_cooperative();
     cooperative.advance_time(8 * HOUR_S);
     cooperative.call(build_tariff(60, 45));
@@ -63,14 +68,40 @@ fn start_session(cooperative: &mut Cooperative, requested_wh: u32, expected_paid
     terms.sequence
 }
 
-fn charge_car(cooperative: &mut Cooperative, energy_wh: u32, expected_paid_wh: u32) {
+pub fn charge_car(cooperative: &mut Cooperative, energy_wh: u32, expected_paid_wh: u32) {
     let sequence = start_session(cooperative, energy_wh, expected_paid_wh);
     cooperative.close_session(5, sequence, energy_wh);
 }
 
+/// Runs a contact of `phone` with C5, whose clock is ahead by `clock_error_s`. The driver accepts any price of the
+/// tariff. Returns the payment, if there is one.
+pub fn buy_with_clock_error(
+    cooperative: &mut Cooperative,
+    phone: usize,
+    requested_wh: u32,
+    clock_error_s: i64,
+) -> Option<u32> {
+    let (time, window_bytes) = (cooperative.advance_time(60), DEFAULT_WINDOW_BYTES);
+    let (phone, charger) = (&mut cooperative.phones[phone], &mut cooperative.chargers[5]);
+    let mut link = BlockingContact::connect(charger, window_bytes, time + clock_error_s).unwrap();
+    let (mut contact, mut bytes) =
+        PhoneContact::begin(phone, PlugIn { time, requested_wh, connector: 0, window_bytes }).unwrap();
+    contact.limit_price(PriceLimit::MinorPerKwh(u32::MAX));
+    while !contact.is_done() {
+        bytes = contact.receive(phone, &link.receive(charger, &bytes, time + clock_error_s).unwrap()).unwrap();
+    }
+    link.disconnect(charger, time + clock_error_s).unwrap();
+    phone.mark_outcome_seen(contact.get_outcome()).unwrap();
+    Some(contact.get_outcome().sale.clone()?.unwrap().terms.paid_wh)
+}
+
+fn list_host_rates(cooperative: &Cooperative) -> Vec<(String, Option<u32>)> {
+    cooperative.call(ListHostRates).into_iter().map(|row| (row.payee, row.payout_minor_per_kwh)).collect()
+}
+
 /// Returns each payout's payee, energy and amount, once the books balance.
 #[track_caller]
-fn list_payouts(cooperative: &Cooperative, period: Option<u32>) -> Vec<(String, i64, i64)> {
+pub fn list_payouts(cooperative: &Cooperative, period: Option<u32>) -> Vec<(String, i64, i64)> {
     cooperative.get_balances_minor([]);
     let payouts = cooperative.call(ListPayouts { period }).1.into_iter().filter(|payout| payout.sold_wh != 0);
     payouts.map(|payout| (payout.payee.unwrap(), payout.sold_wh, payout.payable_minor)).collect()
@@ -152,8 +183,77 @@ fn host_rate_replaces_the_tariffs_payout_and_follows_its_host() {
     cooperative.spread_updates();
     let expected = [("Dairy".into(), 3_000, 45 + 50), ("Inn".into(), 8_000, 360), ("Member host 0".into(), 4_000, 40)];
     assert_eq!(list_payouts(&cooperative, None), expected);
-    let rows = cooperative.call(ListHostRates).into_iter().map(|row| (row.payee, row.payout_minor_per_kwh));
-    assert_eq!(Vec::from_iter(rows), [("Member host 0".into(), Some(10))]);
+    assert_eq!(list_host_rates(&cooperative), [("Member host 0".into(), Some(10))]);
+}
+
+#[test]
+fn host_keeps_their_rate_only_under_a_corrected_name() {
+    let cooperative = create_priced_cooperative();
+    cooperative.call(build_host_rate("Dairy", Some(25)));
+    correct_host(&cooperative, "Dairy Ltd");
+    assert_eq!(list_host_rates(&cooperative), [("Dairy Ltd".into(), Some(25))]);
+
+    cooperative.call(build_host_rate("Member host 0", Some(10)));
+    set_host(&cooperative, "Member host 0");
+    correct_host(&cooperative, "Inn");
+    assert_eq!(list_host_rates(&cooperative), [("Member host 0".into(), Some(10))]);
+}
+
+#[test]
+fn replacement_inherits_only_what_was_signed_before_it() {
+    let cooperative = create_priced_cooperative();
+    cooperative.call(build_host_rate("Dairy", Some(25)));
+    let (charger, request) = ("C5".into(), cooperative.build_enrolment("C5-2", "C6").request);
+    cooperative.call(ReplaceCharger { charger, successor: None, request, grace_days: 30, is_only_office: true });
+    let format_usage = || cooperative.call(ListNamedTariffs).format_usage("fast", |_| String::new());
+    assert_eq!(format_usage(), "C5, C5-2");
+    let file = build_file("charger_id,tariff\nC5,none\nC5-2,fast");
+    cooperative.call(ImportTariffs { file, effective_time: None });
+    assert_eq!(format_usage(), "C5-2");
+
+    assert_eq!(list_host_rates(&cooperative), [("Dairy".into(), Some(25))]);
+    cooperative.call(ImportChargers(build_file("charger_id,payee\nC5-2,Inn")));
+    cooperative.call(build_host_rate("Dairy", Some(28)));
+    assert_eq!(list_host_rates(&cooperative), [("Dairy".into(), Some(28))]);
+}
+
+#[test]
+fn charger_with_an_unset_clock_applies_a_scheduled_price_and_is_paid() {
+    let mut cooperative = create_priced_cooperative();
+    cooperative.call(SetTariff { effective_time: Some(cooperative.advance_time(0) + DAY_S), ..build_tariff(50, 40) });
+    cooperative.spread_updates();
+    cooperative.visit_office(0);
+    let clock_error_s = -cooperative.advance_time(40 * DAY_S + 15 * HOUR_S);
+    for index in 0..12 {
+        let phone = index % cooperative.phones.len();
+        buy_with_clock_error(&mut cooperative, phone, 0, clock_error_s);
+    }
+    // It is night, and the charger asks for the standard price.
+    assert_eq!(buy_with_clock_error(&mut cooperative, 0, 2_000, clock_error_s), Some(2_500));
+    cooperative.spread_updates();
+    assert_eq!(list_payouts(&cooperative, None), [("Dairy".into(), 2_000, 80)]);
+}
+
+#[test]
+fn hold_refuses_a_new_base_price_that_tariffs_cannot_follow() {
+    let mut cooperative = create_priced_cooperative();
+    cooperative.spread_updates();
+    cooperative.back_up_office();
+    let lost_time = cooperative.advance_time(HOUR_S);
+    cooperative.restore_on_new_machine();
+    cooperative.assert_refusal(build_price(50, 30), "tariff \"fast\" depends on the base price");
+    assert_eq!(cooperative.call(build_price(40, 28)).previous.unwrap().price_minor_per_kwh, 40);
+    cooperative.advance_time(HOUR_S);
+    cooperative.call(SetPrice { effective_time: Some(lost_time), ..build_price(50, 30) });
+}
+
+#[test]
+fn import_refuses_a_scheduled_row_of_an_exported_list() {
+    let cooperative = create_priced_cooperative();
+    let file = build_file("charger_id,connector,tariff,from\nC5,,fast,now\nC0,,fast,2027-06-01 00:00");
+    cooperative.assert_refusal(ImportTariffs { file, effective_time: None }, "2027-06-01 00:00");
+    let file = build_file("payee,payout_per_kwh,from\nDairy,0.25,2027-06-01 00:00");
+    cooperative.assert_refusal(ImportHostRates { file, effective_time: None, allows_loss: false }, "start for one row");
 }
 
 #[test]
@@ -187,6 +287,21 @@ fn restored_office_gets_tariffs_and_host_rates_back_from_the_ledger() {
     cooperative.call(Resume::default());
     assert_eq!(list_payouts(&cooperative, None), [("Dairy".into(), 12_000, 450 + 50)]);
     assert_eq!(cooperative.call(ListNamedTariffs).format_usage("fast", |_| String::new()), "C5");
+}
+
+#[test]
+fn office_that_is_restored_from_its_mirror_pays_by_records_that_no_phone_has() {
+    let mut cooperative = create_priced_cooperative();
+    cooperative.start_mirror();
+    charge_car(&mut cooperative, 10_000, 15_000);
+    cooperative.spread_updates();
+    cooperative.call(build_tariff(80, 50));
+    cooperative.call(build_host_rate("Dairy", Some(25)));
+    cooperative.restore_office("office", &["mirror"]);
+    charge_car(&mut cooperative, 2_000, 4_000);
+    cooperative.spread_updates();
+    assert_eq!(list_sessions(&cooperative), [(10_000, 60, 600), (2_000, 80, 160)]);
+    assert_eq!(cooperative.call(ListPayouts { period: None }).1[0].payable_minor, 450 + 50);
 }
 
 #[test]

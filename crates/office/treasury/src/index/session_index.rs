@@ -155,9 +155,11 @@ impl<'a> SessionIndex<'a> {
             begin_log(charger.to_index(), replica.count_logs() as usize);
             let charger_tariffs = replica.get_directory().get_charger_tariffs(charger);
             let (mut rates, resolve_terms) = (RateReader::new(replica, charger), charger_tariffs.resolve_terms());
-            let mut store_terms = |EntryLocation { sequence, time, .. }, dates: &DateChecker| {
+            let mut store_terms = |EntryLocation { sequence, time, .. }, state: &LogState, dates: &DateChecker| {
                 let id = rates.read_rate_id(sequence).map_err(|_| OfficeError::LedgerIncomplete { log_count: 1 })?;
-                if !charger_tariffs.is_plausible_selection(id, time) {
+                let clock_offset_minutes = state.get_last_report().map_or(0, |it| it.report.clock_offset_minutes);
+                let is_clock_unset = time + 60 * i64::from(clock_offset_minutes) <= start_time;
+                if !charger_tariffs.is_plausible_selection(id, time, is_clock_unset) {
                     dates.mark_sale(charger, sequence)?;
                 }
                 SaleTermIndex::new(self.treasury).store_terms(charger, sequence, &resolve_terms(id, time))
@@ -177,7 +179,7 @@ impl<'a> SessionIndex<'a> {
                         |posting| {
                             dates.check_posting(charger, entry.sequence, entry_time, &posting.kind)?;
                             if matches!(posting.kind, PostingKind::Payment { .. }) {
-                                store_terms(location, &dates)?;
+                                store_terms(location, entry.state, &dates)?;
                             }
                             postings.add_posting(self.treasury, &tariffs, location, posting, time)
                         },

@@ -10,9 +10,11 @@ mod key_values;
 mod phone_contact;
 mod release_contact;
 mod sale_values;
+mod tariff_records;
 mod values;
 
 pub use charger_contact::fuzz_charger_contact;
 pub use decoders::{fuzz_entry, fuzz_message, fuzz_segments, fuzz_statement};
 pub use phone_contact::fuzz_phone_contact;
 pub use release_contact::fuzz_release_contact;
+pub use tariff_records::fuzz_tariff_records;

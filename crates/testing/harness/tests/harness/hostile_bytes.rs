@@ -41,6 +41,11 @@ fn hostile_release_messages_do_not_delay_the_published_release() {
 }
 
 #[test]
+fn odd_signed_tariffs_cost_no_more_than_the_phone_has_shown() {
+    run_seeds(fuzzing::fuzz_tariff_records, 200, 600);
+}
+
+#[test]
 fn interest_in_invented_signers_does_not_spread() {
     let mut cooperative = Cooperative::default();
     let charger = &mut cooperative.machines[0].charger;

@@ -195,6 +195,34 @@ fn high_limit_admits_no_superseded_foreign_or_invented_tariff() {
 }
 
 #[test]
+fn price_limit_admits_no_larger_debit_under_another_base_price() {
+    let mut cooperative = create_cooperative();
+    let (time, change_time) = (cooperative.time, 36 * HOUR_S);
+    let base_prices = vec![(0, 40), (change_time, 20)];
+    let tariff = NamedTariff { base_prices, ..draft_tariff(&cooperative, "fast", [60, 30], "UTC", time) };
+    TariffSigner::new(&mut cooperative.office).sign_tariff(tariff, time).unwrap();
+    inform_phone(&mut cooperative);
+    assert_eq!(buy_with_clocks(&mut cooperative, time, change_time), (Err(Refusal::PriceExceeded), build_rate(120)));
+
+    let record = cooperative.phones[DRIVER].get_directory().get_tariffs().find_tariff("fast").unwrap().0;
+    let (plug_in, phone) = (cooperative.plan_plug_in(1_000), &mut cooperative.phones[DRIVER]);
+    let prepare = |contact: &mut PhoneContact| contact.limit_price(PriceLimit::MinorPerKwh(119));
+    let (mut charger, _) =
+        ScriptedCharger::connect_prepared(cooperative.founding, CHARGER, phone, plug_in, prepare).unwrap();
+    let quote = Message::Quote(Quote { rate: Some(RateId { record, index: 2 }), ..Quote::default() });
+    charger.exchange(phone, &[quote, Message::Offer(Offer { escrow_wh: OPENING_WH, ..Offer::default() })]).unwrap();
+    assert_eq!(summarize_sale(charger.contact.get_outcome()), (Err(Refusal::PriceExceeded), build_rate(120)));
+}
+
+#[test]
+fn standard_price_within_a_window_is_plausible_only_with_an_unset_clock() {
+    let cooperative = create_cooperative();
+    let tariffs = TariffDrafts::new(&cooperative.office).get_directory().get_charger_tariffs(CHARGER);
+    let day_rate = tariffs.find_rate_id(0, 13 * HOUR_S);
+    assert_eq!([false, true].map(|it| tariffs.is_plausible_selection(day_rate, 23 * HOUR_S, it)), [false, true]);
+}
+
+#[test]
 fn log_states_each_connectors_rate_in_every_block() {
     let mut cooperative = Cooperative { time: 7 * HOUR_S, ..Cooperative::default() };
     assert_eq!(buy_energy(&mut cooperative, 100, 1), (Ok(100), None));

@@ -41,6 +41,23 @@ fn promises_hold_under_tariffs() {
 }
 
 #[test]
+fn tariff_at_the_base_price_changes_no_transfer() {
+    // These have no allowance, so their wallets move surplus credit.
+    for seed in [3, 4, 9] {
+        let mut replay = Replay { twin_charger: None, ..draw_replay(seed) };
+        replay.scenario.faults.clear();
+        let list_operations = |replay: &Replay| {
+            let rows = simulate_without_wall_times(replay, 2).ledger.into_iter();
+            Vec::from_iter(rows.map(|row| (row.operation, row.driver, row.debit_wh)))
+        };
+        let expected = list_operations(&replay);
+        let build_tariff = |charger| ChargerTariff { time: 0, charger, price_percent: 100, night_price_percent: 100 };
+        replay.scenario.tariffs = replay.scenario.list_chargers().map(build_tariff).collect();
+        assert!(list_operations(&replay) == expected, "seed={seed}");
+    }
+}
+
+#[test]
 fn check_finds_a_receipt_above_its_tariff() {
     let replay = add_tariffs(draw_replay(4));
     let mut record = simulate_without_wall_times(&replay, 2);
