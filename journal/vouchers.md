@@ -25,6 +25,8 @@ The bytes of the rejected options are computed from the record layouts; none of 
 - **The office signs no key record for a guest until it grants them something.** Signing one after each first redemption would have been simpler. But an attacker whose colliding key became final first would get the record, and with it the victim's escrow. So an account with only a guest key takes no grant, and two keys for one number block the account at its first grant.
 - **Binding a record with the guest's own key keeps the channel.** Any other change of key restarts the channel numbers, which would let a tampered charger replay the guest's old payments.
 - **A block is policy, not validity.** A log cannot prove that it lacked a record. Revoking the credit of a voucher that was redeemed first would punish a buyer who may be honest, so the books hold it in doubt.
+- **The secure directory keeps the blocked hashes, not the numbers of their records.** With numbers, a charger that has lost its data directory would refuse all vouchers until those records return.
+- **Redemptions under a terminal head are booked.** With final entries only, an abandonment voided every voucher of the blocked weeks: it was neither credited nor reissued, and a new guest's sales were never paid to the host. Reissuing those vouchers instead is unsafe, because the lost validators may have made the entries final somewhere.
 - **No expiry.** No validity rule reads a clock, and other credit does not expire either.
 - **A page has ten vouchers,** so that its record stays below the 255 bytes that travel without a signature, and its link fits a QR code of 69 modules. Pages of 64 would save 5 bytes per voucher, and need about 125 modules.
 - **Codes derive from the office's secret, the batch and the number.** Stored random codes would be lost in a restore without a mirror, and would make every copy of the treasury worth their value.

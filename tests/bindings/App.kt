@@ -6,6 +6,7 @@ import cowbridge.phone.Outcome
 import cowbridge.phone.PlugIn
 import cowbridge.phone.Receipt
 import cowbridge.phone.StopRequest
+import cowbridge.phone.VoucherState
 import cowbridge.phone.Wallet
 import cowbridge.phone.WalletException
 import java.io.File
@@ -66,6 +67,16 @@ fun runCommand(directory: String, command: String, arguments: List<String>) {
                 outcome.refusal?.let { refusal ->
                     println((listOf(refusal.name) + outcome.nearestCredit.map { it.charger }).joinToString(" "))
                 }
+            }
+            "redeem" -> {
+                wallet.addVoucher(arguments[1])
+                runContact(wallet, arguments[0].toInt(), 0u).vouchers.forEach {
+                    println("${it.charger} ${(it.state as? VoucherState.Redeemed)?.amountWh ?: 0u}")
+                }
+            }
+            "forget" -> {
+                wallet.removeVoucher(arguments[0])
+                println("${wallet.listVouchers().size} ${if (wallet.isGuest()) "guest" else "member"}")
             }
             "verify" -> println(formatReceipt(wallet.verifyReceipt(File(arguments[0]).readBytes())))
             "receipts" -> wallet.listReceipts().forEach { println("${formatReceipt(it.receipt)} ${it.status.name}") }

@@ -8,7 +8,7 @@ import sys
 import time
 from pathlib import Path
 
-from cowbridge_phone import Outcome, PlugIn, Receipt, StopRequest, Wallet, WalletError
+from cowbridge_phone import Outcome, PlugIn, Receipt, StopRequest, VoucherState, Wallet, WalletError
 
 TIMEOUT_S = 30
 WINDOW_BYTES = 2_000_000
@@ -62,6 +62,15 @@ def run_command(directory: str, command: str, arguments: list[str]) -> None:
         case "stop":
             for session in run_contact(wallet, int(arguments[0]), 0, stops_sessions=True).sessions:
                 print(session.paid_wh, session.progress.phase.name)
+        case "redeem":
+            wallet.add_voucher(arguments[1])
+            for voucher in run_contact(wallet, int(arguments[0]), 0).vouchers:
+                print(
+                    voucher.charger, voucher.state.amount_wh if isinstance(voucher.state, VoucherState.REDEEMED) else 0
+                )
+        case "forget":
+            wallet.remove_voucher(arguments[0])
+            print(len(wallet.list_vouchers()), "guest" if wallet.is_guest() else "member")
         case "verify":
             print(format_receipt(wallet.verify_receipt(Path(arguments[0]).read_bytes())))
         case "receipts":

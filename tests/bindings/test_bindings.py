@@ -1,5 +1,6 @@
 """Runs the same small app on the Python and the Kotlin bindings, against a real office and `cowbridge charger run`."""
 
+import csv
 import json
 import os
 import random
@@ -158,6 +159,20 @@ def test_carries_a_release_from_the_office_to_a_charger(cooperative: Cooperative
             office.kill()
     office_size, mill_size = ((directory / name / "data/release-0").stat().st_size for name in ("office", "mill"))
     assert mill_size == office_size > 200_000
+
+
+def test_guest_redeems_a_voucher_and_pays_with_it(cooperative: Cooperative) -> None:
+    (cooperative.directory / "office/app.toml").write_text('url = "https://app.example.org"\nlisten = "127.0.0.1:0"')
+    cooperative.run_office("set-price", "--currency=CHF", "--price-minor-per-kwh=40", "--payout-minor-per-kwh=30")
+    cooperative.run_office("vouchers", "issue", "mill", "--seller=Inn", "--count=2", "--value=10", "--output=codes.csv")
+    first, second = csv.DictReader((cooperative.directory / "codes.csv").read_text(encoding="utf-8-sig").splitlines())
+    port = cooperative.ports["mill"]
+    assert cooperative.run_app("redeem", port, first["code"][:-1]) == ["InvalidInput"]
+    assert cooperative.run_app("redeem", port, first["url"]) == ["mill 25000"]
+    assert cooperative.run_app("redeem", port, second["url"]) == ["mill 25000"]
+    assert cooperative.run_app("forget", first["code"]) == ["1 guest"]
+    assert cooperative.run_app("plug-in", port, 60_000, "receipt") == ["mill paid_wh=50000 advanced_wh=0"]
+    assert cooperative.run_app("request", 1_000, "request") == ["InvalidInput"]
 
 
 def test_generates_swift_bindings(bindings: Path) -> None:

@@ -59,7 +59,7 @@ impl Charger {
         match state.get_vouchers().find_redeemer(&hash) {
             Some(redeemer) if redeemer == driver => return Err(VoucherResult::Redeemed { amount_wh, value_minor }),
             Some(_) => return Err(VoucherResult::AlreadyUsed),
-            None if replica.get_voucher_index().is_blocked(&hash) => return Err(VoucherResult::Blocked),
+            None if self.node.is_voucher_blocked(&hash) => return Err(VoucherResult::Blocked),
             None => {}
         }
         let guest_key = match self.find_driver_key(driver) {

@@ -1,7 +1,7 @@
 //! Credit for drivers whose phones do not reach the office. Other phones carry the grants to the chargers, and the
 //! wallet learns of its credit there.
 
-use cowbridge_office::{ChargerOutages, CreditPositions, Destinations, OfficeError};
+use cowbridge_office::{ChargerOutages, CreditPositions, Destinations, OfficeError, VoucherIssuer};
 use cowbridge_phone::{Region, RemotePurchase};
 use cowbridge_protocol::{
     ChargerId, DriverId, MAX_AMOUNT_WH, MAX_GRANT_PART_COUNT, RESERVE, RecordNumber, TopUpRequest,
@@ -71,6 +71,10 @@ impl DeliveryQueue {
         self.driver_count = self.driver_count.max(rest_count);
         books.progress.set_progress("delivering payments", self.driver_count - rest_count, self.driver_count);
         for driver in self.drivers.iter_mut().flatten().take(BATCH_DRIVER_COUNT) {
+            if let Err(error) = VoucherIssuer::new(&mut books.office).enroll_guest(driver, time) {
+                delivery.failures.push(format!("cannot credit driver={driver}: {error}"));
+                continue;
+            }
             // Since the last batch, the account may have been blocked, or its phone may have collected.
             let (Some(key), amount_wh @ 1..) = (
                 books.office.get_member(driver)?.key,

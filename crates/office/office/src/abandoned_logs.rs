@@ -37,9 +37,7 @@ impl<'a> AbandonedLogs<'a> {
         let (node, replica) = (&self.office.node, self.office.node.get_replica());
         replica.get_directory().is_abandoned(log).then(|| match self.find_cited_head(log) {
             _ if node.find_conviction(log).is_some() || replica.get_directory().is_contested(log) => LogEnding::Unknown,
-            Some(head) if self.holds_head(log, head) && replica.is_terminal_entry(log, head.length) => {
-                LogEnding::Terminal(head)
-            }
+            Some(head) if self.holds_terminal_head(log, head) => LogEnding::Terminal(head),
             Some(head) if replica.get_held_length(log) < head.length && self.has_running_successor(log) => {
                 LogEnding::Awaited
             }
@@ -52,6 +50,16 @@ impl<'a> AbandonedLogs<'a> {
     fn has_running_successor(self, log: ChargerId) -> bool {
         let successor = self.office.node.get_replica().get_directory().find_successor_log(log);
         successor.is_some_and(|successor| self.office.node.is_in_good_standing(successor))
+    }
+
+    /// Unlike [`Self::find_ending`], the result stays after a conviction.
+    pub(crate) fn find_terminal_head(self, log: ChargerId) -> Option<Claim> {
+        let is_abandoned = self.office.node.get_replica().get_directory().is_abandoned(log);
+        is_abandoned.then(|| self.find_cited_head(log))?.filter(|&head| self.holds_terminal_head(log, head))
+    }
+
+    fn holds_terminal_head(self, log: ChargerId, head: Claim) -> bool {
+        self.holds_head(log, head) && self.office.node.get_replica().is_terminal_entry(log, head.length)
     }
 
     fn holds_head(self, log: ChargerId, head: Claim) -> bool {

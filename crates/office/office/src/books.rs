@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cowbridge_balance::BalanceTerms;
-use cowbridge_ledger::{LogState, Posting, PostingKind};
+use cowbridge_ledger::{LogState, Posting, PostingKind, RedeemedVouchers};
 use cowbridge_node::AppliedEntry;
-use cowbridge_protocol::{ChargerId, DriverId, RESERVE};
+use cowbridge_protocol::{ChargerId, Claim, DriverId, RESERVE};
 use serde::{Deserialize, Serialize};
 
 use crate::debts::{Debt, LimitedAdvances, Loans, track_loan};
@@ -140,12 +140,26 @@ pub(crate) struct Books {
     pub accepted_sales: AcceptedSales,
     pub late_debt_changes: LateDebtChanges,
     pub flows: FlowTable,
+    /// For an abandoned log, the number of checked entries up to its terminal head, and the vouchers that they redeem.
+    pub terminal_vouchers: HashMap<ChargerId, (u32, RedeemedVouchers)>,
     /// The entries that the last checkpoint covers.
     pub checkpoint_entry_count: u64,
     /// Whether `states` has all final entries, and the node has not changed since.
     pub is_current: bool,
     /// Counts the calls of [`Office::catch_up_books`] that may have applied entries.
     revision: u64,
+}
+
+impl Books {
+    /// Returns the redemptions that the books count in the log of `state`.
+    fn get_vouchers<'a>(&'a self, state: &'a LogState) -> &'a RedeemedVouchers {
+        let terminal = self.terminal_vouchers.get(&state.get_log()).filter(|(length, _)| *length > state.get_length());
+        terminal.map_or(state.get_vouchers(), |(_, vouchers)| vouchers)
+    }
+
+    pub fn list_vouchers(&self) -> impl Iterator<Item = (ChargerId, &RedeemedVouchers)> {
+        self.states.iter().map(|state| (state.get_log(), self.get_vouchers(state)))
+    }
 }
 
 #[derive(Default)]
@@ -192,9 +206,39 @@ impl Office {
             self.run_waiting_reads();
             let is_recovering = self.node.get_log_status(log).is_some_and(|status| status.is_recovering);
             incomplete_count += usize::from(!self.catch_up_log(log) || is_recovering);
+            self.catch_up_late_redemptions(log);
         }
         self.books.is_current = incomplete_count == 0;
         if incomplete_count == 0 { Ok(()) } else { Err(OfficeError::LedgerIncomplete { log_count: incomplete_count }) }
+    }
+
+    /// Takes the checked redemptions that the retirement of `log` has overtaken. Their guests become known, so that their
+    /// late sales are listed. Under a terminal head, the redemptions count like the sales that they have paid for.
+    fn catch_up_late_redemptions(&mut self, log: ChargerId) -> Option<()> {
+        let (replica, final_state) = (self.node.get_replica(), &self.books.states[log]);
+        let checked_state = replica.get_checked_state(log).filter(|_| replica.get_directory().is_retired(log))?;
+        if checked_state.get_length() <= final_state.get_length() || checked_state.get_vouchers().is_empty() {
+            return None;
+        }
+        checked_state.get_vouchers().list_guests().for_each(|(driver, key)| self.registry.add_guest(driver, key));
+        let head = AbandonedLogs::new(self).find_terminal_head(log)?;
+        let length = head.length.min(checked_state.get_length());
+        if self.books.terminal_vouchers.get(&log).is_some_and(|&(booked_length, _)| booked_length >= length) {
+            return None;
+        }
+        let (claim, mut vouchers) = (Claim { length, hash: replica.get_hash(log, length)? }, None);
+        self.node.replay_claim(final_state, claim, |entry| {
+            if entry.sequence + 1 == length {
+                vouchers = Some(entry.state.get_vouchers().clone());
+            }
+        });
+        let (vouchers, Books { flows, terminal_vouchers, revision, .. }) = (vouchers?, &mut self.books);
+        for (_, driver) in vouchers.list_redemptions() {
+            flows.get_flows_mut(log, driver);
+            flows.revisions.insert(driver, *revision);
+        }
+        terminal_vouchers.insert(log, (length, vouchers));
+        Some(())
     }
 
     /// Returns whether the data directory has all final entries of `log`.
@@ -288,12 +332,14 @@ impl<'a> CreditPositions<'a> {
         let (escrow_wh, deposited_wh) =
             account.map_or((0, 0), |account| (i64::from(account.escrow_wh), i64::from(account.deposited_wh)));
         let state = self.office.books.states.get(charger.to_index());
-        let redeemed_wh = state.map_or(0, |state| state.get_vouchers().get_redeemed_wh(driver) as i64);
+        let [redeemed_wh, final_redeemed_wh] = state.map_or([0; 2], |state| {
+            [self.office.books.get_vouchers(state), state.get_vouchers()].map(|it| it.get_redeemed_wh(driver) as i64)
+        });
         let mut position = Position {
             outflow: flows.outflow,
             funded_wh: allocated_wh + flows.incoming_wh + redeemed_wh - replaced_wh,
             redeemed_wh,
-            escrow_wh: escrow_wh + (allocated_wh - deposited_wh),
+            escrow_wh: escrow_wh + (allocated_wh - deposited_wh) + (redeemed_wh - final_redeemed_wh),
             in_transit_wh: flows.incoming_wh - flows.taken_in_wh,
             late_wh: sum_late_spending_wh(self.office, driver, charger)
                 - sum_late_debt_wh(self.office, driver, charger),

@@ -60,6 +60,7 @@ impl<'a> Checkpoints<'a> {
                     (count_entries(&states), false);
                 (self.office.books.states, self.office.books.flows, self.office.books.loans) =
                     (states, FlowTable::new(flows), loans);
+                self.office.books.terminal_vouchers.clear();
                 &self.office.books.states
             }
             _ => &[],

@@ -182,9 +182,12 @@ impl Registry {
         registry
     }
 
-    /// Adds a driver whom only a final redemption has introduced. Their `key` is in no index, so it opens no account at the office.
+    /// Adds a driver whom only a redemption has introduced. Their `key` is in no index, so it opens no account at the office.
     pub(crate) fn add_guest(&mut self, driver: DriverId, key: PublicKey) {
-        self.members.entry(driver).or_insert_with(|| Member { key: Some(key), ..Member::default() });
+        self.members.entry(driver).or_insert_with(|| {
+            self.changed_drivers.push(driver);
+            Member { key: Some(key), ..Member::default() }
+        });
     }
 
     pub fn list_members(&self) -> &BTreeMap<DriverId, Member> {

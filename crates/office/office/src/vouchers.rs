@@ -12,7 +12,7 @@ use cowbridge_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Destinations, Office, OfficeError, Replacements};
+use crate::{Destinations, Office, OfficeError, RecordStatus, Replacements};
 
 /// Keeps a block within the bytes that a short upload has for urgent records.
 const MAX_BLOCK_LENGTH: usize = 100;
@@ -74,12 +74,12 @@ impl<'a> Vouchers<'a> {
         Some(VoucherTicket { code: self.derive_code(&terms.batch, number), page })
     }
 
-    /// Lists the final redemptions of each log that has any, as of the last [`crate::Balances::list_balances`].
+    /// Lists the booked redemptions of each log that has any, as of the last [`crate::Balances::list_balances`].
     pub fn list_redemptions(
         self,
     ) -> impl Iterator<Item = (ChargerId, impl ExactSizeIterator<Item = (VoucherHash, DriverId)>)> {
-        let states = self.office.books.states.iter().filter(|state| !state.get_vouchers().is_empty());
-        states.map(|state| (state.get_log(), state.get_vouchers().list_redemptions()))
+        let logs = self.office.books.list_vouchers().filter(|(_, vouchers)| !vouchers.is_empty());
+        logs.map(|(log, vouchers)| (log, vouchers.list_redemptions()))
     }
 
     /// Returns the vouchers that the stopped `log` has redeemed on any branch that can become final or that the office holds,
@@ -219,12 +219,15 @@ impl<'a> VoucherIssuer<'a> {
 
     /// Gives a guest the key record that any grant needs. If two keys have that number, it blocks the account instead, and a
     /// clerk decides with `replace-phone`.
-    pub(crate) fn enroll_guest(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
+    pub fn enroll_guest(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
         if !is_guest(driver) || self.office.get_member(driver)?.key_record.is_some() {
             return Ok(());
         }
-        let states = self.office.books.states.iter();
-        let keys = BTreeSet::from_iter(states.filter_map(|state| state.get_vouchers().find_guest_key(driver)));
+        // A lost record may have blocked or replaced that key.
+        RecordStatus::new(self.office).require_all_records()?;
+        let (books, first_key) = (&self.office.books, self.office.get_member(driver)?.key);
+        let keys = books.list_vouchers().filter_map(|(_, vouchers)| vouchers.find_guest_key(driver));
+        let keys = BTreeSet::from_iter(keys.chain(first_key));
         let key = keys.first().copied().filter(|_| keys.len() == 1);
         self.office.sign_private(&PrivateRecord::DriverKey { driver, key }, time).map(drop)
     }

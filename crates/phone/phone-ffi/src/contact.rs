@@ -100,6 +100,7 @@ impl Contact {
             has_report: outcome.has_report,
             sessions: outcome.sessions.clone(),
             transfers: outcome.transfers.iter().map(name_transfer).collect(),
+            vouchers: crate::vouchers::describe_vouchers(&phone, &outcome.vouchers),
             is_synced: outcome.is_synced,
         }
     }

@@ -6,6 +6,7 @@
 mod contact;
 mod error;
 mod types;
+mod vouchers;
 mod wallet;
 
 uniffi::setup_scaffolding!("cowbridge_phone");

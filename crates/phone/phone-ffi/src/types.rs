@@ -259,6 +259,8 @@ pub struct Outcome {
     pub sessions: Vec<SessionStatus>,
     /// The credit that this contact has set in transit. Tell the driver.
     pub transfers: Vec<Transit>,
+    /// The vouchers for which the charger has answered.
+    pub vouchers: Vec<crate::vouchers::Voucher>,
     /// The exchange of updates is complete.
     pub is_synced: bool,
 }

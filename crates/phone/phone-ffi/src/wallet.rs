@@ -112,6 +112,9 @@ impl Wallet {
     pub fn request_top_up(&self, amount_wh: u32, time: i64) -> Result<Vec<u8>, WalletError> {
         check_amount(amount_wh)?;
         let phone = self.phone.lock();
+        if phone.has_guest_claim() {
+            return Err(cowbridge_phone::PhoneError::GuestWallet.into());
+        }
         phone.require_known_area()?;
         let (network, top_up) = (*phone.get_directory().get_network(), phone.request_top_up(amount_wh, time));
         Ok(RequestFile { network, top_up }.encode_file())

@@ -14,6 +14,11 @@ pub enum PhoneError {
     ForeignNetwork,
     #[error("the office's answer is for another wallet")]
     ForeignUpdate,
+    #[error(
+        "the wallet has presented a voucher as a guest, so it cannot become a member's; create another wallet, and if the \
+         office has enrolled this one, have it run `replace-phone`"
+    )]
+    GuestWallet,
     #[error("the office's answer is invalid: {0}")]
     InvalidUpdate(#[from] VerifyError),
     #[error("charger={0} is unknown, retired or convicted")]

@@ -267,6 +267,10 @@ impl Phone {
         let is_correction = update.signature.is_some() && !has_signed_answer && self.wallet.report_time.is_none();
         // A restored office that answers an old request again enrols the key under a second number.
         let has_other_driver = self.wallet.driver.is_some_and(|driver| driver != update.driver);
+        if has_other_driver && update.key == self.get_public_key() && self.has_guest_claim() {
+            return Err(PhoneError::GuestWallet);
+        }
+        let has_other_driver = has_other_driver && !self.is_guest();
         let has_other_record = self.wallet.key_record.is_none() || self.wallet.key_record != update.key_record;
         if update.key != self.get_public_key() || has_other_driver && (!is_correction || has_other_record) {
             return Err(PhoneError::ForeignUpdate);

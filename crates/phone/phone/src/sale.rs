@@ -131,7 +131,7 @@ impl PhoneSale {
         }
         link.send(&Message::Customer(Customer {
             driver,
-            signature: phone.region.directory.sign_value(&wallet.key, binding).signature,
+            signature: phone.region.directory.sign_value(&phone.wallet.key, binding).signature,
             purchase: is_purchase.then_some(Purchase { connector, requested_wh }),
             lacks_receipt,
         }))?;

@@ -19,6 +19,8 @@ pub struct HeldVoucher {
     pub ticket: VoucherTicket,
     /// The last answer, with the charger that gave it and its time.
     pub answer: Option<VoucherAnswer>,
+    /// It was last entered without a page. No signature covers the charger in an earlier link, so that is then ignored.
+    is_typed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -32,7 +34,7 @@ impl HeldVoucher {
     /// Returns the charger that has the voucher, if a link or an answer has named it.
     pub fn find_charger(&self) -> Option<ChargerId> {
         let answer = self.answer.filter(|_| !self.is_pending());
-        answer.map(|answer| answer.charger).or(self.ticket.page.as_ref().map(|page| page.0))
+        answer.map(|answer| answer.charger).or(self.ticket.page.as_ref().filter(|_| !self.is_typed).map(|page| page.0))
     }
 
     /// Returns whether the wallet still presents the voucher to chargers.
@@ -49,14 +51,14 @@ impl Phone {
             self.region.directory.verify_record((**record).clone()).map_err(|_| PhoneError::ForeignVoucher)?;
         }
         let (guest, previous) = (derive_guest(&self.get_public_key()), self.wallet.clone());
-        let vouchers = &mut self.wallet.vouchers;
+        let (vouchers, is_typed) = (&mut self.wallet.vouchers, ticket.page.is_none());
         if let Some(index) = vouchers.iter().position(|held| held.ticket.code == ticket.code) {
             ticket.page = ticket.page.or(vouchers.remove(index).ticket.page);
         } else if vouchers.len() >= MAX_VOUCHER_COUNT {
             let index = vouchers.iter().position(|held| !held.is_pending());
             vouchers.remove(index.ok_or(PhoneError::TooManyVouchers(MAX_VOUCHER_COUNT))?);
         }
-        vouchers.push(HeldVoucher { ticket, answer: None });
+        vouchers.push(HeldVoucher { ticket, answer: None, is_typed });
         self.wallet.driver.get_or_insert(guest);
         self.save_wallet().inspect_err(|_| self.wallet = previous)
     }
@@ -75,6 +77,11 @@ impl Phone {
     /// Returns whether the wallet has only ever had credit from vouchers, and belongs to no member.
     pub fn is_guest(&self) -> bool {
         self.wallet.driver.is_some_and(is_guest)
+    }
+
+    /// Returns whether a charger may hold credit of this wallet's guest. Until then the wallet can become a member's.
+    pub fn has_guest_claim(&self) -> bool {
+        self.is_guest() && !self.wallet.sites.is_empty()
     }
 }
 
@@ -105,9 +112,13 @@ impl VoucherExchange {
     }
 
     /// Sends the pages that the tickets carry, and then a claim for each ticket.
-    pub fn send_claims(&self, phone: &Phone, link: &mut Link, driver: DriverId) -> Result<(), ContactError> {
+    pub fn send_claims(&self, phone: &mut Phone, link: &mut Link, driver: DriverId) -> Result<(), ContactError> {
         if self.is_empty() {
             return Ok(());
+        }
+        if phone.is_guest() && !phone.has_guest_claim() {
+            phone.wallet.sites.entry(self.charger).or_default();
+            phone.save_wallet().inspect_err(|_| phone.wallet.sites.clear())?;
         }
         let pages = self.tickets.iter().filter_map(|ticket| ticket.page.as_ref());
         link.send(&Message::Records(pages.map(|(_, record)| RecordRun::from_record(record)).collect()))?;

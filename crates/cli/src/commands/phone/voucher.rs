@@ -43,7 +43,7 @@ pub enum Command {
 
 fn format_state(phone: &Phone, voucher: &HeldVoucher) -> String {
     let Some(answer) = voucher.answer else {
-        let charger = voucher.ticket.page.as_ref().map(|page| phone.get_directory().format_charger(page.0));
+        let charger = voucher.find_charger().map(|charger| phone.get_directory().format_charger(charger));
         return format!("waits for a plug-in at {}", charger.as_deref().unwrap_or("its charger"));
     };
     let charger = phone.get_directory().format_charger(answer.charger);

@@ -1,7 +1,9 @@
 //! Appending to a charger's own log.
 
 use cowbridge_ledger::LogState;
-use cowbridge_protocol::{ChargerId, Claim, DriverId, Entry, LedgerFormat, MAX_ENTRY_BYTES, Operation, Segment};
+use cowbridge_protocol::{
+    ChargerId, Claim, DriverId, Entry, LedgerFormat, MAX_ENTRY_BYTES, Operation, Segment, VoucherHash,
+};
 
 use crate::{Node, NodeError, RateReader, Unavailable};
 
@@ -29,6 +31,11 @@ impl Node {
     /// Returns whether this charger once held a revocation of a key of `driver` that its data directory has lost.
     pub fn has_lost_revocation(&self, driver: DriverId) -> bool {
         self.store.has_lost_revocation(driver, &self.replica)
+    }
+
+    /// Returns whether this charger has ever held a block of its voucher `hash`, even in a data directory that is lost.
+    pub fn is_voucher_blocked(&self, hash: &VoucherHash) -> bool {
+        self.store.is_voucher_blocked(hash, &self.replica)
     }
 
     /// Validates, signs and appends an entry, and returns the prefix that ends with it.

@@ -29,8 +29,8 @@ impl VoucherIndex {
         self.pages.get(hash).copied()
     }
 
-    pub fn is_blocked(&self, hash: &VoucherHash) -> bool {
-        self.blocked.contains(hash)
+    pub(crate) fn get_blocked(&self) -> &BTreeSet<VoucherHash> {
+        &self.blocked
     }
 }
 

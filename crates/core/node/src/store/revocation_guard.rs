@@ -1,16 +1,17 @@
-//! The part of the secure directory that names the revocations which a charger has held. No entry cites a revocation, so
-//! nothing else would make a charger with an old or damaged data directory wait for it.
+//! The part of the secure directory that names the revocations and voucher blocks which a charger has held. No entry
+//! cites either, so nothing else would tell a charger with an old or damaged data directory of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cowbridge_protocol::{DriverId, PrivateRecord, Record, RecordNumber};
+use cowbridge_protocol::{DriverId, PrivateRecord, Record, RecordNumber, VoucherHash};
 use cowbridge_storage::{load_value, save_value};
 
 use super::Store;
 use crate::{NodeError, RecordLookup, Replica};
 
 const REVOCATION_GUARD_FILE: &str = "revocations";
+const VOUCHER_BLOCK_FILE: &str = "voucher-blocks";
 const REVOCATION_GUARD_VERSION: u16 = 1;
 /// About 36 kB. A full page moves to a file that is never written again, so that a write stays this small.
 const PAGE_REVOCATION_COUNT: usize = 4_096;
@@ -25,6 +26,7 @@ fn format_page_file(index: usize) -> String {
 pub(super) struct Revocations {
     open_page: Page,
     full_pages: Vec<Page>,
+    blocked_vouchers: BTreeSet<VoucherHash>,
     /// The [urgent](cowbridge_protocol::RecordContent::is_urgent) sealed records since the last write.
     unguarded_records: Vec<Arc<Record>>,
 }
@@ -50,8 +52,13 @@ impl Store {
             Some(_) => Vec::from_iter(replica.list_urgent_records()),
             None => Vec::from_iter(RecordLookup::new(replica).list_key_records()),
         };
-        self.revocations =
-            Some(Revocations { open_page: open_page.unwrap_or_default(), full_pages, unguarded_records: Vec::new() });
+        let blocked_vouchers = load_value(&*self.secure_disk, VOUCHER_BLOCK_FILE, REVOCATION_GUARD_VERSION)?;
+        self.revocations = Some(Revocations {
+            open_page: open_page.unwrap_or_default(),
+            full_pages,
+            blocked_vouchers: blocked_vouchers.unwrap_or_default(),
+            unguarded_records: Vec::new(),
+        });
         numbers
             .into_iter()
             .filter_map(|number| replica.read_record(number))
@@ -63,6 +70,12 @@ impl Store {
     pub fn has_lost_revocation(&self, driver: DriverId, replica: &Replica) -> bool {
         let guarded = self.revocations.as_ref().and_then(|revocations| revocations.find_latest_record(driver));
         guarded > RecordLookup::new(replica).find_key_record(driver)
+    }
+
+    /// See [`Node::is_voucher_blocked`](crate::Node::is_voucher_blocked).
+    pub fn is_voucher_blocked(&self, hash: &VoucherHash, replica: &Replica) -> bool {
+        replica.get_voucher_index().get_blocked().contains(hash)
+            || self.revocations.as_ref().is_some_and(|revocations| revocations.blocked_vouchers.contains(hash))
     }
 
     pub fn note_urgent_record(&mut self, record: &Arc<Record>) {
@@ -80,6 +93,12 @@ impl Store {
 
     pub(super) fn write_revocation_guard(&mut self, replica: &Replica) -> Result<(), NodeError> {
         let Some(revocations) = &mut self.revocations else { return Ok(()) };
+        let blocked_vouchers = replica.get_voucher_index().get_blocked();
+        if !revocations.unguarded_records.is_empty() && !blocked_vouchers.is_subset(&revocations.blocked_vouchers) {
+            let guarded_vouchers = &mut revocations.blocked_vouchers;
+            guarded_vouchers.extend(blocked_vouchers);
+            save_value(&mut *self.secure_disk, VOUCHER_BLOCK_FILE, REVOCATION_GUARD_VERSION, guarded_vouchers)?;
+        }
         let mut has_changed = false;
         for record in std::mem::take(&mut revocations.unguarded_records) {
             let content = record.value.read_private(&self.network, replica.get_ledger_keys());

@@ -112,3 +112,11 @@ fn host_change_covers_the_last_sales_of_an_abandoned_log() {
     assert_eq!(control, [0, 300], "control");
     assert_eq!(payables_minor, control, "the new host is paid");
 }
+
+#[test]
+#[should_panic(expected = "a late redemption is booked")]
+fn voucher_that_a_retired_charger_has_redeemed_late_pays_for_its_late_sale() {
+    let (cooperative, batch) = crate::vouchers::redeem_at_retired_charger();
+    cooperative.call(cowbridge_office_service::retirement::AcceptAuthorizedSales);
+    assert_eq!(crate::vouchers::list_states(&cooperative, &batch), ["redeemed"], "a late redemption is booked");
+}

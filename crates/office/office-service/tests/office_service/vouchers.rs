@@ -1,14 +1,23 @@
 //! Vouchers in the books.
 
-use cowbridge_office_service::money::ClosePeriod;
+use cowbridge_office::PhoneTerms;
+use cowbridge_office_service::accounts::{self, CloseAccount};
+use cowbridge_office_service::duties::RunDuties;
+use cowbridge_office_service::money::{ClosePeriod, MakeGood, RefundAccount};
+use cowbridge_office_service::phones::{AddPhone, FindSharedAccount, RemovePhone};
+use cowbridge_office_service::reports::GetStatement;
+use cowbridge_office_service::retirement::{AcceptAuthorizedSales, ListLateSales};
+use cowbridge_office_service::tariffs::{AssignTariff, SetTariff};
+use cowbridge_office_service::validators::SetAutomaticPlans;
 use cowbridge_office_service::vouchers::{
     DecideVouchers, IssueVouchers, ListVoucherBatches, ListVoucherSellers, ListVouchers, PrintVouchers, SettleVouchers,
 };
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, TariffPrices, is_guest};
 use cowbridge_treasury::Account::*;
 use cowbridge_treasury::VoucherDecision::{Block, Refund, Sell, Unsell, WriteOff};
-use cowbridge_treasury::{Caveat, VoucherDecision};
+use cowbridge_treasury::{Caveat, Correction, DAY_S, VoucherDecision};
 
+use crate::abandonments;
 use crate::cooperative::{CHARGER_COUNT, Cooperative, build_price};
 use crate::lost_decisions::finish_restore;
 use crate::retirements::{run_days, schedule_retirement};
@@ -16,6 +25,7 @@ use crate::retirements::{run_days, schedule_retirement};
 const SELLER: &str = "Village Shop";
 /// Its phone is never enrolled.
 const GUEST: usize = 1;
+const SURVIVORS: std::ops::Range<usize> = 4..6;
 
 fn build_order(voucher_count: u16) -> IssueVouchers {
     let (charger, seller) = ("C5".into(), SELLER.into());
@@ -50,7 +60,7 @@ fn build_decision(batch: &str, numbers: &str, decision: VoucherDecision) -> Deci
     DecideVouchers { batch: batch.into(), numbers: (!numbers.is_empty()).then(|| numbers.into()), decision }
 }
 
-fn list_states(cooperative: &Cooperative, batch: &str) -> Vec<&'static str> {
+pub fn list_states(cooperative: &Cooperative, batch: &str) -> Vec<&'static str> {
     cooperative.call(ListVouchers { batch: batch.to_lowercase() }).iter().map(|row| row.state.get_name()).collect()
 }
 
@@ -201,4 +211,198 @@ fn invalid_requests_name_their_field_and_sign_nothing() {
     let settlement = SettleVouchers { seller: "Inn".into(), amount_minor: 1, reference: "R".into() };
     cooperative.assert_refusal(settlement, "no voucher batch has seller=\"Inn\"");
     assert_eq!(list_states(&cooperative, &batch), ["unsold"; 2]);
+}
+
+fn get_guest_name(cooperative: &Cooperative) -> String {
+    format!("#{}", cooperative.phones[GUEST].get_driver().unwrap().0)
+}
+
+fn pass_waiting_time(cooperative: &mut Cooperative) {
+    cooperative.spread_updates();
+    cooperative.advance_time(32 * DAY_S);
+    (0..4).for_each(|_| assert_eq!(cooperative.spread_updates().failures, []));
+}
+
+#[test]
+fn guest_pays_a_tariff_with_a_voucher_from_before_a_price_change() {
+    let mut cooperative = create_cooperative();
+    let (_, links) = issue_batch(&cooperative, 1);
+    cooperative.call(build_price(50, 30));
+    cooperative.call(SetTariff {
+        name: "fast".into(),
+        standard_prices: TariffPrices { price_minor_per_kwh: 75, payout_minor_per_kwh: 45 },
+        windows: Vec::new(),
+        effective_time: None,
+        time_zone: Some("UTC".into()),
+        allows_loss: false,
+    });
+    let chargers = Some(vec!["C5".into()]);
+    cooperative.call(AssignTariff { name: "fast".into(), chargers, connector: 0, effective_time: None });
+    cooperative.spread_updates();
+    redeem_voucher(&mut cooperative, GUEST, &links[0]);
+    cooperative.visit_office(GUEST);
+    let terms = cooperative.plug_in(GUEST, 5, 20_000).unwrap();
+    assert_eq!(terms.paid_wh, 30_000);
+    cooperative.close_session(5, terms.sequence, 10_000);
+    assert_eq!(cooperative.spread_updates().failures, []);
+    let statement = cooperative.call(GetStatement { member: get_guest_name(&cooperative), period: None });
+    assert_eq!((statement.sessions[0].energy_wh, statement.sessions[0].cost_minor), (Some(10_000), 600));
+    assert_eq!((statement.closing.credit_wh, statement.closing.credit_minor), (35_000, 1_400));
+    assert_eq!(cooperative.get_balances_minor([PrepaidCredit, OwedToHosts]), [-1_400, -450]);
+    cooperative.call(ClosePeriod::default());
+}
+
+#[test]
+fn voucher_of_a_second_phone_is_on_the_statement_and_returns_to_the_member_with_its_removal() {
+    let mut cooperative = create_cooperative();
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    let terms = PhoneTerms { name: "Van".into(), monthly_limit_minor: Some(1_000) };
+    let request = cooperative.build_request(1, &[(ChargerId(5), 1)]);
+    let answer = cooperative.call(AddPhone { member: "M0".into(), terms, request });
+    cooperative.phones[1].apply_update(&answer.update).unwrap();
+    let (batch, links) = issue_batch(&cooperative, 1);
+    redeem_voucher(&mut cooperative, 1, &links[0]);
+    redeem_voucher(&mut cooperative, 0, &links[0]);
+    cooperative.charge_car(1, 5, 10_000);
+    assert_eq!(cooperative.spread_updates().failures, []);
+    let statement = cooperative.get_statement(0, None);
+    let lines = Vec::from_iter(statement.account_lines.iter().map(|line| (&*line.text, line.amount_minor)));
+    assert_eq!((lines, statement.closing.credit_minor), (vec![("Voucher redeemed", 2_000)], 1_600));
+    assert_eq!(cooperative.call(ListVouchers { batch })[0].redeemer.as_deref(), Some("M0"));
+    cooperative.call(RemovePhone { phone: "M0/Van".into() });
+    pass_waiting_time(&mut cooperative);
+    assert_eq!(cooperative.call(FindSharedAccount { member: "M0".into() }).unwrap().balance_minor, 1_600);
+    assert_eq!(cooperative.get_balances_minor([PrepaidCredit, UncollectedCredit, Losses]), [0, -1_600, 0]);
+}
+
+#[test]
+fn member_who_leaves_is_refunded_the_rest_of_a_voucher() {
+    let mut cooperative = create_cooperative();
+    cooperative.try_collect(0, ChargerId(0)).unwrap();
+    let (_, links) = issue_batch(&cooperative, 1);
+    redeem_voucher(&mut cooperative, 0, &links[0]);
+    cooperative.charge_car(0, 5, 10_000);
+    cooperative.call(accounts::Block { member: "M0".into() });
+    pass_waiting_time(&mut cooperative);
+    assert_eq!(cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 30 }).refund_minor, 1_600);
+    (0..3).for_each(|_| _ = cooperative.spread_updates());
+    assert_eq!(cooperative.call(RefundAccount { member: "M0".into(), is_forfeited: false }).amount_minor, 1_600);
+    assert_eq!(cooperative.get_balances_minor([PrepaidCredit, SoldVouchers, Losses]), [0, 0, 0]);
+}
+
+#[test]
+fn member_who_enrolls_after_a_key_record_of_a_guest_gets_no_guest_number() {
+    let mut cooperative = create_cooperative();
+    let (_, links) = issue_batch(&cooperative, 1);
+    redeem_voucher(&mut cooperative, GUEST, &links[0]);
+    cooperative.spread_updates();
+    cooperative.call(accounts::Block { member: get_guest_name(&cooperative) });
+    cooperative.spread_updates();
+    cooperative.restart_office();
+    cooperative.buy_credit(0, ChargerId(5), "A", "4.00");
+    assert!(!is_guest(cooperative.phones[0].get_driver().unwrap()));
+    assert_eq!(cooperative.plug_in(GUEST, 5, 1_000), None);
+    assert_eq!(cooperative.spread_updates().failures, []);
+    assert_eq!(cooperative.get_balances_minor([PrepaidCredit]), [-2_400]);
+}
+
+/// Member 0 and the guest each take 20 kWh from a voucher at C5, whose validators are destroyed. Returns the batch and its
+/// links, once the log is abandoned.
+fn redeem_in_blocked_log() -> (Cooperative, String, Vec<String>) {
+    let mut cooperative = create_cooperative();
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
+    cooperative.try_collect(0, ChargerId(5)).unwrap();
+    let (batch, links) = issue_batch(&cooperative, 3);
+    cooperative.spread_updates();
+    for phone in [0, GUEST] {
+        redeem_voucher(&mut cooperative, phone, &links[phone]);
+        cooperative.charge_car(phone, 5, 20_000);
+    }
+    cooperative.spread_updates_among(SURVIVORS);
+    ["C0", "C1", "C2", "C3"].into_iter().for_each(|name| schedule_retirement(&cooperative, name, 30));
+    cooperative.call(abandonments::build_decision(None));
+    (cooperative, batch, links)
+}
+
+#[test]
+fn booked_redemptions_of_an_abandoned_log_stay_after_its_conviction() {
+    let (mut cooperative, batch, links) = redeem_in_blocked_log();
+    (0..3).for_each(|_| _ = cooperative.spread_updates_among(SURVIVORS));
+    cooperative.install_charger(5);
+    let (twin, finder) = (cooperative.chargers.len() - 1, cooperative.phones.len() - 1);
+    cooperative.clear_relay_cache(finder);
+    cooperative.phones[finder].add_voucher(links[2].parse().unwrap()).unwrap();
+    cooperative.plug_in(finder, twin, 1_000).unwrap();
+    cooperative.chargers.pop();
+    cooperative.spread_updates_among(SURVIVORS);
+    assert!(cooperative.chargers[4].get_node().get_evidence().contains_key(&ChargerId(5)));
+    cooperative.restart_office();
+    assert_eq!(cooperative.spread_updates_among(SURVIVORS).failures, []);
+    assert_eq!(list_states(&cooperative, &batch), ["redeemed", "redeemed", "unsold"]);
+    assert_eq!(cooperative.reconcile_books().discrepancies, []);
+}
+
+#[test]
+fn redemptions_in_a_blocked_log_are_booked_when_it_is_abandoned() {
+    let (mut cooperative, batch, links) = redeem_in_blocked_log();
+    for _ in 0..2 {
+        (0..3).for_each(|_| assert_eq!(cooperative.spread_updates_among(SURVIVORS).failures, []));
+        assert_eq!(list_states(&cooperative, &batch), ["redeemed", "redeemed", "unsold"]);
+        let accounts = [PrepaidCredit, OwedToHosts, Chargebacks, Losses];
+        assert_eq!(cooperative.get_balances_minor(accounts), [-2_400, -1_200, 0, 0]);
+        cooperative.restart_office();
+    }
+    // The successor log sells the rest of both vouchers, and redeems only the third.
+    for (phone, link, expected_wh) in [(0, &links[GUEST], 30_000), (GUEST, &links[2], 80_000)] {
+        cooperative.plug_in(phone, 5, 0);
+        redeem_voucher(&mut cooperative, phone, link);
+        assert_eq!(cooperative.plug_in(phone, 5, 100_000).unwrap().paid_wh, expected_wh, "phone={phone}");
+    }
+    (0..2).for_each(|_| assert_eq!(cooperative.spread_updates_among(SURVIVORS).failures, []));
+    assert_eq!(cooperative.get_balances_minor([PrepaidCredit, SoldVouchers, Chargebacks, Losses]), [0; 4]);
+}
+
+/// The guest takes 20 kWh from a voucher at C5, which has been retired behind a closed road. Returns the batch.
+pub fn redeem_at_retired_charger() -> (Cooperative, String) {
+    let mut cooperative = create_cooperative();
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
+    let (batch, links) = issue_batch(&cooperative, 1);
+    cooperative.call(build_decision(&batch, "", Sell));
+    cooperative.spread_updates();
+    redeem_voucher(&mut cooperative, GUEST, &links[0]);
+    cooperative.charge_car(GUEST, 5, 20_000);
+    cooperative.plug_in(GUEST, 5, 0);
+    schedule_retirement(&cooperative, "C5", 0);
+    assert_eq!(cooperative.call(RunDuties).retired_chargers, ["C5"]);
+    (0..2).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+    cooperative.plug_in(GUEST, 0, 0);
+    assert_eq!(cooperative.spread_updates_among(0..5).failures, []);
+    (cooperative, batch)
+}
+
+#[test]
+fn late_sale_to_a_new_guest_waits_for_the_treasurer_and_pays_the_host() {
+    let (mut cooperative, _) = redeem_at_retired_charger();
+    assert_eq!(cooperative.call(ListLateSales).len(), 1);
+    cooperative.call(AcceptAuthorizedSales);
+    for _ in 0..2 {
+        assert_eq!(cooperative.get_balances_minor([OwedToHosts]), [-600]);
+        cooperative.restart_office();
+        assert_eq!(cooperative.spread_updates_among(0..5).failures, []);
+    }
+    assert_eq!(cooperative.call(ListVoucherBatches)[0].stranded_count, 1);
+}
+
+#[test]
+fn make_good_reaches_a_guest_who_is_never_online() {
+    let mut cooperative = create_cooperative();
+    let (_, links) = issue_batch(&cooperative, 1);
+    redeem_voucher(&mut cooperative, GUEST, &links[0]);
+    cooperative.charge_car(GUEST, 5, 50_000);
+    cooperative.spread_updates();
+    let correction = Correction { reference: "G".into(), reason: "Faulty meter".into() };
+    cooperative.call(MakeGood { member: get_guest_name(&cooperative), amount_wh: 10_000, correction });
+    pass_waiting_time(&mut cooperative);
+    assert_eq!(cooperative.get_balances_minor([UncollectedCredit, PrepaidCredit]), [0, -400]);
+    assert_eq!(cooperative.plug_in(GUEST, 5, 50_000).unwrap().paid_wh, 10_000);
 }

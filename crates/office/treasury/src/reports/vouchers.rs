@@ -114,8 +114,10 @@ impl<'a> VoucherReports<'a> {
         let sql = format!(
             "SELECT batch, number, state, {CHARGER_NAME_SQL} AS charger, record, amount_wh, value_minor, is_reported_sold,
                     is_refunded,
-                    (SELECT coalesce(member_id, '#' || driver) FROM voucher_hashes AS hashes JOIN voucher_redemptions USING (hash)
-                     LEFT JOIN members USING (driver) WHERE (hashes.batch, hashes.number) = (states.batch, states.number))
+                    (SELECT coalesce(members.member_id, phones.member_id, '#' || driver)
+                     FROM voucher_hashes AS hashes JOIN voucher_redemptions USING (hash)
+                     LEFT JOIN members USING (driver) LEFT JOIN phones USING (driver)
+                     WHERE (hashes.batch, hashes.number) = (states.batch, states.number))
                     AS redeemer
              FROM voucher_states AS states LEFT JOIN chargers USING (charger) WHERE batch = ? ORDER BY number"
         );

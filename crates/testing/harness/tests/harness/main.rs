@@ -35,6 +35,7 @@ mod known_issues_double_votes;
 mod known_issues_snapshots;
 mod known_issues_storage;
 mod known_issues_tampering;
+mod known_issues_vouchers;
 mod lagging_chargers;
 mod ledger_keys;
 mod limits;

@@ -6,14 +6,15 @@ use cowbridge_harness::{
     Branch, Cooperative, Founding, OPENING_WH, ScriptedPhone, VOUCHER_WH, derive_key, run_prepared_contact,
 };
 use cowbridge_ledger::{Authorizations, Citations, LogState};
+use cowbridge_node::ValleyState;
 use cowbridge_office::{
-    AccountKeys, AllowanceIssuer, Balances, ChargerLifecycle, OfficeError, VoucherIssuer, Vouchers,
+    AccountKeys, AllowanceIssuer, Balances, ChargerLifecycle, LedgerKeyChanger, OfficeError, VoucherIssuer, Vouchers,
 };
 use cowbridge_phone::{PhoneContact, PhoneError};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{
-    ChargerId, DriverId, Entry, LedgerFormat, Operation, PublicKey, Redemption, SecretKey, VoucherClaim, VoucherTicket,
-    derive_guest,
+    BLOCK_LENGTH, ChargerId, DriverId, Entry, LedgerFormat, Operation, PublicKey, Redemption, SecretKey, VoucherClaim,
+    VoucherTicket, WalletUpdate, derive_guest,
 };
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Refusal, VoucherRequest, VoucherResult};
@@ -57,6 +58,12 @@ fn redeem_voucher(cooperative: &mut Cooperative, phone: DriverId, ticket: &Vouch
     redeem_within(cooperative, (phone, INN), ticket, usize::MAX)
 }
 
+/// Returns the office's answer, which the phone has not applied.
+fn enroll_phone(cooperative: &mut Cooperative, phone: DriverId) -> WalletUpdate {
+    let key = cooperative.phones[phone].get_public_key();
+    AccountKeys::new(&mut cooperative.office).enroll_driver(key, cooperative.time).unwrap()
+}
+
 fn get_balance_wh(cooperative: &Cooperative, phone: DriverId) -> i64 {
     cooperative.phones[phone].get_balance(cooperative.time).get_total_wh()
 }
@@ -98,6 +105,14 @@ fn typed_code_works_once_a_phone_has_brought_its_page_and_only_at_its_charger() 
     let paid_wh = cooperative.buy_energy(MEMBER, INN, 100_000).unwrap().terms.paid_wh;
     assert_eq!(paid_wh, OPENING_WH + VOUCHER_WH);
     cooperative.converge();
+}
+
+#[test]
+fn typed_code_works_after_a_link_that_names_the_wrong_charger() {
+    let (mut cooperative, tickets) = issue_vouchers(1);
+    let page = tickets[0].page.clone().map(|(_, record)| (ChargerId(99), record));
+    assert_eq!(redeem_voucher(&mut cooperative, MEMBER, &VoucherTicket { page, ..tickets[0].clone() }), None);
+    assert_eq!(redeem_voucher(&mut cooperative, MEMBER, &type_code(&tickets[0])), REDEEMED);
 }
 
 #[test]
@@ -169,6 +184,139 @@ fn block_refuses_later_claims_and_leaves_an_earlier_redemption_valid() {
     assert_eq!(redeem_voucher(&mut cooperative, guest, &tickets[1]), Some(VoucherResult::Blocked));
     assert_eq!(cooperative.buy_energy(guest, INN, 50_000).unwrap().terms.paid_wh, VOUCHER_WH);
     cooperative.converge();
+}
+
+#[test]
+fn charger_that_loses_its_data_directory_still_refuses_a_blocked_voucher() {
+    let (mut cooperative, tickets) = issue_vouchers(2);
+    let blocked_hash = FOUNDING.hash_voucher(INN, &tickets[0]);
+    VoucherIssuer::new(&mut cooperative.office).block_vouchers(&[(INN, blocked_hash)], 0).unwrap();
+    run_days(&mut cooperative, 1, &ALL);
+    cooperative.machines[INN].replace_data_disk(MemoryDisk::new());
+    let guest = cooperative.add_phone();
+    assert_eq!(redeem_voucher(&mut cooperative, guest, &tickets[0]), Some(VoucherResult::Blocked));
+    assert_eq!(redeem_voucher(&mut cooperative, guest, &tickets[1]), REDEEMED);
+}
+
+#[test]
+fn voucher_that_is_added_before_the_enrolment_answer_goes_to_the_member() {
+    let (mut cooperative, tickets) = issue_vouchers(2);
+    let [member, guest] = [(); 2].map(|()| cooperative.add_phone());
+    let [member_update, guest_update] = [member, guest].map(|phone| enroll_phone(&mut cooperative, phone));
+    cooperative.phones[member].add_voucher(tickets[0].clone()).unwrap();
+    cooperative.phones[member].apply_update(&member_update).unwrap();
+    assert_eq!(cooperative.buy_energy(member, INN, 5_000).unwrap().terms.driver, member_update.driver);
+
+    assert_eq!(redeem_voucher(&mut cooperative, guest, &tickets[1]), REDEEMED);
+    let reopened = cooperative.clone_phone(guest);
+    let result = cooperative.phones[reopened].apply_update(&guest_update);
+    assert!(matches!(result, Err(PhoneError::GuestWallet)), "{result:?}");
+    assert_eq!(get_balance_wh(&cooperative, reopened), i64::from(VOUCHER_WH));
+}
+
+#[test]
+fn wallet_stays_a_guests_once_a_claim_may_have_reached_the_charger() {
+    let mut redemption_count = 0;
+    for byte_limit in (0..2_000).step_by(50) {
+        let (mut cooperative, tickets) = issue_vouchers(1);
+        let phone = cooperative.add_phone();
+        let update = enroll_phone(&mut cooperative, phone);
+        redeem_within(&mut cooperative, (phone, INN), &tickets[0], byte_limit);
+        let is_redeemed = !cooperative.machines[INN].get_node().get_own_state().unwrap().get_vouchers().is_empty();
+        redemption_count += usize::from(is_redeemed);
+        let reopened = cooperative.clone_phone(phone);
+        let result = cooperative.phones[reopened].apply_update(&update);
+        assert!(!is_redeemed || result.is_err(), "byte_limit={byte_limit}");
+        let receipt = cooperative.buy_energy(reopened, INN, 50_000).unwrap();
+        assert_eq!(receipt.terms.paid_wh, VOUCHER_WH, "byte_limit={byte_limit}");
+    }
+    assert!((1..40).contains(&redemption_count), "redemption_count={redemption_count}");
+}
+
+#[test]
+fn vouchers_from_before_and_after_a_change_of_the_ledger_key_are_redeemed() {
+    let (mut cooperative, mut tickets) = issue_vouchers(1);
+    LedgerKeyChanger::new(&mut cooperative.office).report_theft(SUCCESSOR, cooperative.time).unwrap();
+    tickets.extend(cooperative.issue_vouchers(INN, 2));
+    let guest = cooperative.add_phone();
+    assert_eq!(redeem_voucher(&mut cooperative, guest, &tickets[1]), REDEEMED, "the charger lacks the new key");
+    run_days(&mut cooperative, 1, &ALL[..5]);
+    assert_eq!(redeem_voucher(&mut cooperative, guest, &tickets[0]), REDEEMED);
+    run_days(&mut cooperative, 1, &ALL[..5]);
+    tickets.extend(cooperative.issue_vouchers(INN, 1));
+    assert_eq!(redeem_voucher(&mut cooperative, guest, &tickets[3]), REDEEMED, "the page is under the new key");
+    run_days(&mut cooperative, 1, &ALL[..5]);
+    assert_eq!(get_booked_wh(&mut cooperative, guest), (60_000, 0));
+}
+
+#[test]
+fn guest_pays_for_a_whole_voucher_in_small_sessions() {
+    let (mut cooperative, tickets) = issue_vouchers(1);
+    let guest = cooperative.add_phone();
+    cooperative.phones[guest].add_voucher(tickets[0].clone()).unwrap();
+    (0..VOUCHER_WH / 500).for_each(|_| assert_eq!(cooperative.buy_energy(guest, INN, 500).unwrap().terms.paid_wh, 500));
+    run_days(&mut cooperative, 1, &ALL);
+    assert_eq!(get_booked_wh(&mut cooperative, guest), (20_000, 20_000));
+}
+
+#[test]
+fn snapshots_and_pruning_keep_the_pages_and_the_redeemed_vouchers() {
+    use crate::pruning::{SMALL_BUDGET_BYTES, apply_budget, fill_archives, publish_whole_watermark};
+    use crate::valley_snapshots::{
+        REMOTE, RUNNING, SELLER, VALIDATORS, catch_up, certify_snapshot, create_history, empty_data_directory,
+        get_replica,
+    };
+
+    let mut cooperative = create_history();
+    let [guest, finder] = [(); 2].map(|()| cooperative.add_phone());
+    let batches = [SELLER, REMOTE].map(|charger| (charger, cooperative.issue_vouchers(charger, 2)));
+    for (charger, tickets) in &batches {
+        assert_eq!(redeem_within(&mut cooperative, (guest, *charger), &tickets[0], usize::MAX), REDEEMED);
+        // The next block boundary, at which a snapshot starts, follows the redemption.
+        (0..BLOCK_LENGTH).for_each(|_| _ = cooperative.buy_energy(guest, *charger, 100).unwrap());
+    }
+    cooperative.send_courier_to_office();
+    certify_snapshot(&mut cooperative, SELLER);
+    cooperative.send_courier_to_office();
+    publish_whole_watermark(&mut cooperative);
+    fill_archives(&mut cooperative);
+    for id in RUNNING {
+        assert!(apply_budget(&mut cooperative.machines[id], SMALL_BUDGET_BYTES, cooperative.time));
+    }
+    for id in [REMOTE, VALIDATORS[1]] {
+        empty_data_directory(&mut cooperative.machines[id]);
+        catch_up(&mut cooperative, id);
+        assert!(get_replica(&cooperative, id).get_start_length(SELLER) > 0, "id={id}");
+    }
+    for (charger, tickets) in &batches {
+        let results =
+            [0, 1].map(|it| redeem_within(&mut cooperative, (finder, *charger), &type_code(&tickets[it]), usize::MAX));
+        assert_eq!(results, [Some(VoucherResult::AlreadyUsed), REDEEMED], "charger={charger}");
+        let paid_wh = cooperative.buy_energy(guest, *charger, 50_000).unwrap().terms.paid_wh;
+        assert_eq!(paid_wh, VOUCHER_WH - 100 * BLOCK_LENGTH, "charger={charger}");
+    }
+    catch_up(&mut cooperative, REMOTE);
+    for (charger, _) in batches {
+        let replica = get_replica(&cooperative, REMOTE);
+        assert_eq!(replica.get_final_length(charger), get_replica(&cooperative, charger).get_held_length(charger));
+    }
+}
+
+#[test]
+fn followed_valley_counts_a_redemption_and_its_promotion_applies_it() {
+    use crate::valley_snapshots::{REMOTE, RUNNING, SELLER, catch_up, create_history};
+
+    let mut cooperative = create_history();
+    let (guest, ticket) = (cooperative.add_phone(), cooperative.issue_vouchers(SELLER, 1).remove(0));
+    cooperative.machines[REMOTE].charger.get_node_mut().force_valley_state("valley-0", Some(ValleyState::Followed));
+    cooperative.gossip_among(&RUNNING);
+    cooperative.phones[guest].add_voucher(ticket).unwrap();
+    let driver = cooperative.buy_energy(guest, SELLER, 5_000).unwrap().terms.driver;
+    cooperative.gossip_among(&RUNNING);
+    let node = cooperative.machines[REMOTE].charger.get_node_mut();
+    assert_eq!(node.describe_accounts(driver, [SELLER].into(), &[], &mut 0)[&SELLER].escrow_wh, 15_000);
+    node.force_valley_state("valley-0", Some(ValleyState::Applied));
+    catch_up(&mut cooperative, REMOTE);
 }
 
 #[test]
