@@ -34,7 +34,7 @@ nobody else may decide a position that they could still decide.
 | The citing entry must be final | `ReissueBeforeFinality` | Single reissue |
 | Reissues do not add up | `AdditiveReissue` | Single reissue |
 
-The four exhaustive checks have one validator per set and 0.3 to 1.8 million states. Random runs have two sets of five with a
+The five exhaustive checks have one validator per set. Random runs have two sets of five with a
 Byzantine member. The model assumes that an index is started once; the reservations that ensure it have harness tests.
 
 ## Keeping the other branch out of the books
@@ -42,15 +42,27 @@ Byzantine member. The model assumes that an index is started once; the reservati
 At first a returning quorum could make its branch final at the office too. In the harness, a member with a cap of 400 kWh ended
 with 409. The new validators ratified that branch between the reissue and the arrival of the seal.
 
-| Rule | Without it |
-| --- | --- |
-| Until the seal, a validator ratifies the old log only up to the head that the successor cites | The case above |
-| A validator echoes the successor's first entry only if it holds that head | It can back both branches unknowingly. Its statement's digest shows that only while both logs share a section of 64 |
-| The decision closes the old log's plan if the successor starts under another one | Silent validators that return need no ratifier |
-| The office waits for a cited head that it lacks, while the successor is in good standing | It replaced the credit by the old validators' last claims, which omit what an honest charger has sold since |
+| Rule | Defect in the model | Without it |
+| --- | --- | --- |
+| Until the seal, a validator ratifies the old log only up to the head that the successor cites | `RatificationBeyondCitedHead` | The case above |
+| A validator echoes the successor's first entry only if it holds that head | `EchoWithoutCitedHead` | It can back both branches unknowingly. Its statement's digest shows that only while both logs share a section of 64 |
+| The decision closes the old log's plan if the successor starts under another one | `UnclosedPlan` | Silent validators that return need no ratifier |
+| A validator echoes that entry only if it holds the closure too, or the old log has reached the successor's plan | `EchoBeforeClosure` | Records travel separately. It accepts the other branch on the old quorum's votes, and an accept counts as a ratification |
+| The office waits for a cited head that it lacks, while the successor is in good standing | `ReissueByLastClaims` | It replaced the credit by the old validators' last claims, which omit what an honest charger has sold since |
 
 So a conflicting entry needs a quorum of the successor's own plan, which shares an honest validator with the quorum of its first entry.
-These rules have harness tests, and are not in the model.
+Each defect violates the invariant that the office reissues no credit that a booked sale has spent. The model found the need for the
+fourth rule; in the harness, the office had booked 9 kWh of reissued credit without it.
+
+**The argument fails if that shared validator loses its data directory** before the seal arrives. Its guard has the fingerprints of its claims,
+but neither the cited head nor the entries that would convict the origin. The model finds that with one validator per set, and the harness
+books the same 9 kWh. Sets of 4 of 5 tolerate one such loss beside a Byzantine member. A fix must guard the cited head before the echo, and
+withhold the echo while a claim on the old log is detached.
+
+The model has no seal, switch entry or transfer in the abandoned log, and no replacement by last claims after a conviction. Its office holds the
+decision, so a second copy that lacks it is not covered.
+
+The lifecycle swarm also cuts off two or three of the newest validators, lets the decision plan others, and returns the old quorum with a forked branch.
 
 We rejected a reissue only after the ratifiers hold the seal, as for a retired log. It costs every driver another round trip, and
 waits for good where an earlier ratifying plan is lost too.
@@ -61,8 +73,8 @@ waits for good where an earlier ratifying plan is lost too.
   another. The model reaches that state. Waiting for that quorum's last claims would prevent it, but that is the stall itself.
   The rules below keep such a sale from the office.
 - We expected the final prefixes of abandoned logs to converge. In two runs of 80 chargers, 1 of 43 and 9 of 42 did
-  not. Promise 6 needs the validators that are lost, so `check` compares only the
-  other logs, and reports the unequal ones.
+  not. Promise 6 needs the validators that are lost, so `check` only reports unequal lengths.
+  It requires that a shorter final prefix is the ledger's. It compares a longer one by sampled entries alone.
 - Validators first listed each abandoned log in every statement, like any stopped log with pending entries. Nothing
   depends on those claims, so they no longer do.
 

@@ -7,7 +7,7 @@ use crate::is_large_run;
 use crate::model::Head;
 use crate::model::regions::{
     ABANDONED_LOG, AGREEMENT, AbandonmentSpec, CERTIFIED_FINALITY, Cooperative, Defect, ESCROW_LIMIT, LogSpec, Records,
-    SINGLE_REISSUE, SUCCESSOR_LOG,
+    SINGLE_BOOKING, SINGLE_REISSUE, SUCCESSOR_LOG,
 };
 use crate::regions::{BYZANTINE, create_plan};
 
@@ -53,9 +53,29 @@ fn returning_quorum_and_forking_origin_cannot_split_either_log() {
 }
 
 #[test]
+fn checker_rejects_each_omitted_rule_against_booking_reissued_credit() {
+    assert!(create_abandonment(1, false).can_violate(Defect::ReissueByLastClaims, SINGLE_BOOKING));
+    let cooperative = create_abandonment(1, true);
+    for defect in [
+        Defect::RatificationBeyondCitedHead,
+        Defect::EchoWithoutCitedHead,
+        Defect::EchoBeforeClosure,
+        Defect::UnclosedPlan,
+    ] {
+        assert!(cooperative.can_violate(defect, SINGLE_BOOKING), "{defect:?}");
+    }
+}
+
+#[test]
+fn office_books_no_sale_of_reissued_credit_if_the_successor_keeps_the_validators() {
+    let cooperative = Cooperative { records: vec![Records::NONE], start_plans: vec![0], ..create_abandonment(1, true) };
+    assert!(cooperative.can_violate(Defect::EchoWithoutCitedHead, SINGLE_BOOKING));
+    cooperative.check_exhaustively(|_, state| state.is_final_everywhere(SUCCESSOR_LOG, 2));
+}
+
+#[test]
 fn two_offices_cannot_give_a_successor_two_validator_sets() {
-    let mut cooperative = Cooperative { start_plans: vec![0, 1], ..create_abandonment(1, true) };
-    cooperative.records.truncate(1);
+    let cooperative = Cooperative { start_plans: vec![0, 1], ..create_abandonment(1, true) };
     assert!(cooperative.can_violate(Defect::RepeatedStart, AGREEMENT));
     cooperative.check_exhaustively(|_, state| state.abandonment.reissued_credits == [Some(1); 2]);
 }
@@ -85,4 +105,11 @@ fn all_events_around_an_abandonment_keep_every_invariant() {
         let states = cooperative.run_randomly(seed_count).unwrap();
         assert!(states.iter().any(|state| state.is_final_everywhere(SUCCESSOR_LOG, 2)), "old_nodes={old_nodes:?}");
     }
+}
+
+/// A known issue: the guard does not keep the cited head, or the entries that would convict the origin.
+#[test]
+fn validator_that_loses_its_data_lets_the_office_book_reissued_credit() {
+    let cooperative = Cooperative { unreliable_node: Some(1), ..create_abandonment(1, true) };
+    assert!(cooperative.can_violate(None, SINGLE_BOOKING));
 }

@@ -309,7 +309,7 @@ impl Round<'_> {
         let log = self.replica.get_log(id);
         if log.get_checked() > log.get_length(Side::Echoed)
             && self.replica.get_own_log().is_some()
-            && !self.lacks_cited_head(id)
+            && !self.must_withhold_first_echo(id)
         {
             let vote_limit = self.find_vote_limit(id);
             BallotEditor::new(self.replica, id).back_followed_branch(Side::Echoed, vote_limit);
@@ -317,8 +317,9 @@ impl Round<'_> {
     }
 
     /// The office reissues an abandoned log's credit once its successor's first entry is final. So a validator echoes that
-    /// entry only if it holds the cited head: any other branch that it has backed then convicts the origin.
-    fn lacks_cited_head(&self, id: ChargerId) -> bool {
+    /// entry only if it holds the cited head: any other branch that it has backed then convicts the origin. It also needs the
+    /// closure of that log's plan, without which it would later accept another branch on the old validators' votes.
+    fn must_withhold_first_echo(&self, id: ChargerId) -> bool {
         let (replica, log) = (&*self.replica, self.replica.get_log(id));
         let is_new = log.get_length(Side::Echoed) == 0 && log.get_confirmed() == 0 && replica.get_own_log() != Some(id);
         is_new
@@ -326,7 +327,17 @@ impl Round<'_> {
                 replica
                     .find_cited_head(id)
                     .is_none_or(|head| replica.get_hash(predecessor, head.length) != Some(head.hash))
+                    || self.lacks_closure(predecessor, id)
             })
+    }
+
+    /// Returns whether a plan before the first plan of `successor` can still decide entries of `predecessor` by itself.
+    fn lacks_closure(&self, predecessor: ChargerId, successor: ChargerId) -> bool {
+        let directory = self.replica.get_directory();
+        directory.get_charger(successor).is_some_and(|info| {
+            let first_open_plan = directory.get_plans().find_first_open_plan(&info.valley);
+            first_open_plan.max(self.replica.get_confirmed_plan(predecessor)) < directory.get_first_plan(successor)
+        })
     }
 
     /// Convicts the origin of log `id` if the entry after its checked prefix is invalid.

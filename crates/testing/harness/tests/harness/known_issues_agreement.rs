@@ -4,12 +4,14 @@
 use std::sync::LazyLock;
 
 use cowbridge_harness::{Cooperative, Founding, OPENING_WH, ScriptedPhone};
-use cowbridge_protocol::{ChargerId, Scope};
+use cowbridge_protocol::{ChargerId, PublicRecord, Scope};
+use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
 
 use crate::successor_logs::{
-    ALL, DRIVER, REACHABLE, SELLER, abandon_cut_off_quorum, append_transfer, create_running_cooperative,
-    get_reissued_wh, run_days, sell_on_both_branches, spend_transfer_of_lost_quorum,
+    ALL, DRIVER, REACHABLE, SELLER, abandon_cut_off_quorum, append_transfer, compute_excess_wh_after_return,
+    create_running_cooperative, deliver_records, get_reissued_wh, run_days, sell_on_both_branches,
+    spend_transfer_of_lost_quorum,
 };
 
 static EIGHT_CHARGERS: LazyLock<Founding> = LazyLock::new(|| Founding::new(8));
@@ -76,4 +78,18 @@ fn cut_off_quorum_finalizes_no_sale_of_reissued_credit() {
         .map(|index| cooperative.machines[index].list_final_payments(SELLER).iter().any(|payment| payment.1 == DRIVER));
     assert!(!control, "control");
     assert!(!has_sale, "no charger holds a sale of reissued credit as final");
+}
+
+/// The validators that have echoed the successor's first entry no longer know the head that it cites. The control keeps its data.
+#[test]
+#[should_panic(expected = "the office books no sale of reissued credit")]
+fn validators_that_lose_their_data_ratify_nothing_beyond_the_cited_head() {
+    let [control, excess_wh] = [&[][..], &[3, 5, 6, 7]].map(|losers| {
+        let mut cooperative = sell_on_both_branches(true);
+        losers.iter().for_each(|&index| cooperative.machines[ChargerId(index)].replace_data_disk(MemoryDisk::new()));
+        deliver_records(&mut cooperative, |record| !matches!(record, PublicRecord::SealLog { .. }));
+        compute_excess_wh_after_return(&mut cooperative)
+    });
+    assert_eq!(control, 0, "control");
+    assert_eq!(excess_wh, 0, "the office books no sale of reissued credit");
 }

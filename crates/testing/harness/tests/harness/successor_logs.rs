@@ -10,7 +10,7 @@ use cowbridge_office::{
     AbandonedLogs, AccountKeys, Balances, ChargerLifecycle, CreditPositions, DutyKind, LateSales, LedgerKeyChanger,
     LogAbandoner, LogEnding, OfficeError, PlanPublisher, Replacements, ValidatorPlanner, ValidatorSets, list_duties,
 };
-use cowbridge_protocol::{ChargerId, DriverId, LedgerFormat, Operation, Scope, TransferOrder};
+use cowbridge_protocol::{ChargerId, DriverId, LedgerFormat, Operation, PublicRecord, Scope, TransferOrder};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
 use cowbridge_sync::{ReceiptStatus, Refusal};
 
@@ -471,10 +471,8 @@ pub fn gossip_separately(cooperative: &mut Cooperative, chargers: &[u32]) {
     cooperative.courier = courier;
 }
 
-/// The cut-off quorum finalizes a sale of 9 kWh by the seller's twin, while the office reissues all the credit. The
-/// office's seal has reached nobody yet.
-/// Unless `is_reported`, that quorum is only silent, and the treasurer names the seller.
-pub fn sell_on_both_branches(is_reported: bool) -> Cooperative {
+/// The cut-off quorum finalizes a sale of 9 kWh by the seller's twin.
+fn sell_on_other_branch() -> Cooperative {
     let mut cooperative = create_running_cooperative();
     let mut twin = cooperative.machines[SELLER].duplicate().unwrap();
     std::mem::swap(&mut twin, &mut cooperative.machines[SELLER]);
@@ -482,6 +480,13 @@ pub fn sell_on_both_branches(is_reported: bool) -> Cooperative {
     gossip_separately(&mut cooperative, &[SELLER.0, 0, 1, 2]);
     std::mem::swap(&mut twin, &mut cooperative.machines[SELLER]);
     assert_eq!(cooperative.machines[0].list_final_payments(SELLER).len(), 2);
+    cooperative
+}
+
+/// The office reissues all the credit after [`sell_on_other_branch`]. Its seal has reached nobody yet.
+/// Unless `is_reported`, the cut-off quorum is only silent, and the treasurer names the seller.
+pub fn sell_on_both_branches(is_reported: bool) -> Cooperative {
+    let mut cooperative = sell_on_other_branch();
     if is_reported {
         abandon_cut_off_quorum(&mut cooperative);
     } else {
@@ -509,6 +514,51 @@ fn returning_quorum_makes_no_other_branch_final_at_the_office_after_the_reissue(
         assert!(cooperative.office.get_node().find_conviction(SELLER).is_some());
         assert_cap_holds(&mut cooperative);
         assert_eq!(Balances::new(&mut cooperative.office).list_balances().unwrap()[DRIVER].spent_wh, 0);
+    }
+}
+
+/// Gives the reachable chargers the office's records, except the public ones that `is_delivered` rejects.
+pub fn deliver_records(cooperative: &mut Cooperative, is_delivered: fn(&PublicRecord) -> bool) {
+    let replica = cooperative.office.get_node().get_replica();
+    let records = replica.get_held_records().iter().cloned().flatten().filter_map(|number| replica.read_record(number));
+    for record in records.filter(|record| record.value.read_public().as_ref().is_none_or(is_delivered)) {
+        for index in REACHABLE {
+            let node = cooperative.machines[ChargerId(index)].charger.get_node_mut();
+            node.receive_record(record.clone(), cooperative.time).unwrap();
+        }
+    }
+}
+
+/// The cut-off quorum returns before the office's seal reaches any charger. Returns by how much the driver's booked sales
+/// and the reissue together exceed the seller's escrow.
+pub fn compute_excess_wh_after_return(cooperative: &mut Cooperative) -> i64 {
+    let honest_chargers = Vec::from_iter(ALL.into_iter().filter(|&index| index != SELLER.0));
+    (0..3).for_each(|_| gossip_separately(cooperative, &honest_chargers));
+    run_days(cooperative, 3, &ALL);
+    let spent_wh = Balances::new(&mut cooperative.office).list_balances().unwrap()[DRIVER].spent_wh;
+    spent_wh + get_reissued_wh(cooperative, SELLER) - i64::from(OPENING_WH)
+}
+
+/// Without the closure, they would accept the other branch on the returning quorum's votes.
+#[test]
+fn validators_echo_a_successor_only_once_they_hold_the_closure() {
+    for has_late_closure in [false, true] {
+        let mut cooperative = sell_on_other_branch();
+        abandon_cut_off_quorum(&mut cooperative);
+        let mut deliver_and_report = |is_delivered| {
+            deliver_records(&mut cooperative, is_delivered);
+            (0..3).for_each(|_| gossip_separately(&mut cooperative, &REACHABLE));
+            REACHABLE.into_iter().for_each(|index| _ = cooperative.send_courier(ChargerId(index)));
+            run_days(&mut cooperative, 1, &[]);
+            cooperative.replace_courier();
+            get_reissued_wh(&cooperative, SELLER)
+        };
+        assert_eq!(deliver_and_report(|record| !matches!(record, PublicRecord::ClosePlans(_))), 0);
+        if has_late_closure {
+            assert_eq!(deliver_and_report(|_| true), i64::from(OPENING_WH));
+        }
+        let excess_wh = compute_excess_wh_after_return(&mut cooperative);
+        assert!(excess_wh <= 0, "has_late_closure={has_late_closure}: excess_wh={excess_wh}");
     }
 }
 

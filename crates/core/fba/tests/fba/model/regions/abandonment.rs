@@ -3,9 +3,13 @@
 //! The start of log 0 is the treasurer's decision. In the abandoned log, `a` is a sale and `b` is the terminal entry. The
 //! successor's first entry cites a head of the abandoned log, and each later entry is a sale. A sale spends one unit.
 
+use cowbridge_fba::Side;
 use itertools::iproduct;
 
-use super::{Defect, RegionModel, State};
+use super::office::OfficeView;
+use super::state::Position;
+use super::steps::Step;
+use super::{Defect, RegionModel, State, get_plan_id};
 use crate::model::Head;
 use crate::model::head::HeadSet;
 
@@ -70,7 +74,42 @@ fn count_sales(log: usize, head: Head) -> u32 {
     head.get_length().saturating_sub(u32::from(log == SUCCESSOR_LOG || is_terminal(head)))
 }
 
+/// Lists the claims whose entries the node holds.
+fn list_attached_claims(position: &Position) -> impl Iterator<Item = Head> {
+    Side::ALL.into_iter().filter(|&side| position.can_claim(side)).map(|side| position.get_claim(side))
+}
+
 impl RegionModel {
+    pub(super) fn is_successor_log(&self, log: usize) -> bool {
+        self.cooperative.abandonment.is_some() && log == SUCCESSOR_LOG
+    }
+
+    /// Models `Round::must_withhold_first_echo`. The cited head can arrive at any time. Together with a conflicting entry
+    /// that the node has backed and still holds, it convicts the origin, which stops the successor.
+    pub(super) fn may_echo_successor(&self, state: &State, step: Step) -> bool {
+        let Step { log, node, records_index, first_plan, head, .. } = step;
+        if !self.is_successor_log(log) || state.logs[log][node].get_claim(Side::Echoed) != Head::EMPTY {
+            return true;
+        }
+        let is_fork_proof = |cited: Head| {
+            list_attached_claims(&state.logs[ABANDONED_LOG][node]).any(|claim| claim.conflicts_with(cited))
+        };
+        let is_convicted = self.find_cited_head(state, head).is_some_and(is_fork_proof);
+        let has_closure = get_plan_id(self.cooperative.records[records_index].first_open_plan) >= first_plan;
+        (!is_convicted || self.has_defect(Defect::EchoWithoutCitedHead))
+            && (has_closure || self.has_defect(Defect::EchoBeforeClosure) || self.has_defect(Defect::UnclosedPlan))
+    }
+
+    /// Models `Round::find_ratification_limit` before the seal. A node need not hold the successor's first entry unless it
+    /// has an attached claim on it.
+    pub(super) fn is_within_cited_head(&self, state: &State, log: usize, node: usize, head: Head) -> bool {
+        log != ABANDONED_LOG
+            || self.has_defect(Defect::RatificationBeyondCitedHead)
+            || list_attached_claims(&state.logs[SUCCESSOR_LOG][node])
+                .filter_map(|claim| self.find_cited_head(state, claim))
+                .all(|cited| head.is_prefix_of(cited))
+    }
+
     /// Returns whether the origin has signed `head`, and the credit for its sales has been issued.
     pub(super) fn is_signed_and_funded(&self, state: &State, log: usize, head: Head) -> bool {
         self.cooperative.abandonment.is_none_or(|spec| {
@@ -122,6 +161,16 @@ impl RegionModel {
         states
     }
 
+    /// Returns the head with the most sales that the old validators can decide, once a quorum of them has stopped the log.
+    fn find_last_claimed_head(&self, state: &State) -> Option<Head> {
+        let succession = self.successions[ABANDONED_LOG][self.cooperative.honest_count].last()?;
+        let view = OfficeView { model: self, state, log: ABANDONED_LOG, succession, is_adversarial: true };
+        let is_excluded = |head| view.excludes_head(head, |position| position.is_stopped);
+        let heads = self.cooperative.logs[ABANDONED_LOG].heads.iter().copied().filter(|&head| !is_excluded(head));
+        let head = heads.chain([Head::EMPTY]).max_by_key(|&head| count_sales(ABANDONED_LOG, head));
+        head.filter(|_| is_excluded(Head::UNSIGNED))
+    }
+
     /// Lists the heads of the abandoned log after which the office takes it to have ended.
     fn list_terminal_heads(&self, state: &State) -> Vec<Head> {
         let signed_heads = self.cooperative.logs[SUCCESSOR_LOG].heads.iter().copied();
@@ -133,6 +182,9 @@ impl RegionModel {
                 signed_heads.filter_map(|head| self.find_cited_head(state, head)).collect()
             }
             Some(Defect::ReissueWithoutTerminalEntry) => self.list_final_cited_heads(state).collect(),
+            Some(Defect::ReissueByLastClaims) => {
+                self.list_final_cited_heads(state).filter_map(|_| self.find_last_claimed_head(state)).collect()
+            }
             _ => self.list_final_cited_heads(state).filter(|&head| is_terminal(head)).collect(),
         }
     }
@@ -172,6 +224,17 @@ impl RegionModel {
         self.cooperative.abandonment.is_some_and(|spec| spec.is_origin_forking)
             && iproduct!(self.list_final_cited_heads(state), &state.logs[ABANDONED_LOG])
                 .any(|(cited, position)| cited.conflicts_with(position.final_head))
+    }
+
+    /// Returns whether the office can book a sale whose credit it has reissued. It books the final prefix of the abandoned
+    /// log, and the entries up to a terminal head that a final entry cites. Any claim may reach it after the reissue.
+    pub(super) fn can_book_reissued_credit(&self, state: &State) -> bool {
+        self.cooperative.abandonment.is_some_and(|spec| {
+            let is_reissued = |head| self.sum_reissued_credit(state) + count_sales(ABANDONED_LOG, head) > spec.credit;
+            let mut heads = self.cooperative.logs[ABANDONED_LOG].heads.iter().copied();
+            heads.any(|head| is_reissued(head) && self.can_finalize_at_office(state, ABANDONED_LOG, head))
+                || self.list_final_cited_heads(state).any(|head| is_terminal(head) && is_reissued(head))
+        })
     }
 
     pub(super) fn has_reissued_once(&self, state: &State) -> bool {

@@ -21,7 +21,7 @@ struct Checkpoint {
 }
 
 impl RegionModel {
-    fn with_terms<T>(&self, state: &State, log: usize, head: Head, read: impl FnOnce(Terms) -> T) -> T {
+    pub(super) fn with_terms<T>(&self, state: &State, log: usize, head: Head, read: impl FnOnce(Terms) -> T) -> T {
         let (first_plan, mut switches) =
             (self.get_first_plan(state, log), self.cooperative.logs[log].list_switches(head));
         switches.retain(|switch| switch.plan > first_plan);

@@ -17,6 +17,7 @@ pub const CERTIFIED_FINALITY: &str = "a certified head is final at an honest nod
 pub const MONOTONICITY: &str = "a certified prefix never shrinks";
 pub const ESCROW_LIMIT: &str = "a log and its successor sell at most the escrow, unless a final entry proves a fork";
 pub const SINGLE_REISSUE: &str = "the office reissues at most what the terminal head has left";
+pub const SINGLE_BOOKING: &str = "the office reissues no credit that a booked sale has spent";
 pub const CONSENT: &str = "a pinned node certifies no entry under a later plan";
 pub const CERTIFICATION: &str = "a quiescent follower has certified what is final everywhere";
 
@@ -59,7 +60,12 @@ impl RegionModel {
                 let echo = position.get_claim(Side::Echoed);
                 position.is_lost[Side::Echoed as usize] && echo != head && head.is_prefix_of(echo)
             });
-        has_unrecoverable_echo || self.list_followers().map(|node| state.logs[log][node].final_head).all_equal()
+        // The seal, which lets ratifiers go beyond the cited head, is not modeled for an abandoned log.
+        let exceeds_cited_head = iproduct!(self.list_followers(), list_final_heads(state, log))
+            .any(|(node, head)| !self.is_within_cited_head(state, log, node, head));
+        has_unrecoverable_echo
+            || exceeds_cited_head
+            || self.list_followers().map(|node| state.logs[log][node].final_head).all_equal()
     }
 
     fn has_certified_final_prefix(&self, state: &State, log: usize) -> bool {
@@ -82,7 +88,7 @@ impl RegionModel {
     }
 }
 
-pub(super) fn list_invariants() -> [Property<RegionModel>; 11] {
+pub(super) fn list_invariants() -> [Property<RegionModel>; 12] {
     [
         Property::always(AGREEMENT, |_, state: &State| {
             (0..state.logs.len()).all(|log| {
@@ -107,6 +113,7 @@ pub(super) fn list_invariants() -> [Property<RegionModel>; 11] {
             !model.exceeds_credit(state) || model.has_final_fork_proof(state)
         }),
         Property::always(SINGLE_REISSUE, |model: &RegionModel, state: &State| model.has_reissued_once(state)),
+        Property::always(SINGLE_BOOKING, |model: &RegionModel, state: &State| !model.can_book_reissued_credit(state)),
         Property::always(CONVERGENCE, |model: &RegionModel, state: &State| {
             (0..state.logs.len()).all(|log| model.has_converged(state, log)) || !model.is_quiescent(state)
         }),

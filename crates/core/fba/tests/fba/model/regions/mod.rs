@@ -22,7 +22,7 @@ pub use self::abandonment::{ABANDONED_LOG, AbandonmentSpec, SUCCESSOR_LOG};
 use self::invariants::list_invariants;
 pub use self::invariants::{
     AGREEMENT, CERTIFICATION, CERTIFIED_FINALITY, CONSENT, CONVERGENCE, ESCROW_LIMIT, MONOTONICITY, PROGRESS,
-    REPLACEMENT, SINGLE_CREDIT, SINGLE_REISSUE,
+    REPLACEMENT, SINGLE_BOOKING, SINGLE_CREDIT, SINGLE_REISSUE,
 };
 pub use self::state::State;
 use super::Head;
@@ -120,6 +120,16 @@ pub enum Defect {
     ReissueWithoutTerminalEntry,
     /// The reissues by two copies of the office add up.
     AdditiveReissue,
+    /// Ratifies the abandoned log beyond the head that the successor cites.
+    RatificationBeyondCitedHead,
+    /// Echoes the successor's first entry without holding the cited head.
+    EchoWithoutCitedHead,
+    /// Echoes the successor's first entry without holding the closure of the earlier plans.
+    EchoBeforeClosure,
+    /// The decision leaves the plan of the abandoned log open, although the successor starts under another one.
+    UnclosedPlan,
+    /// An office that lacks the cited head reissues what the last claims of the old validators have left.
+    ReissueByLastClaims,
     /// These rules need one claim fewer on that side.
     LoweredThreshold(&'static [Rule], Side),
 }
@@ -240,7 +250,10 @@ impl Cooperative {
         self.build_model(properties).checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join()
     }
 
-    fn build_model(self, properties: Vec<Property<RegionModel>>) -> RegionModel {
+    fn build_model(mut self, properties: Vec<Property<RegionModel>>) -> RegionModel {
+        if self.defect == Some(Defect::UnclosedPlan) {
+            self.records.retain(|records| records.first_open_plan == 0);
+        }
         let build_node = |spec, node: usize| {
             let own_node = (node < self.honest_count).then_some(NodeIndex::from_index(node));
             (0..self.records.len()).map(|index| self.build_succession(spec, own_node, index)).collect()

@@ -4,17 +4,17 @@ use cowbridge_fba::{NodeIndex, PlanId, Side, Terms};
 use itertools::iproduct;
 
 use super::state::Position;
-use super::{Defect, RegionModel, Rule, State, get_plan_id};
+use super::{ABANDONED_LOG, Defect, RegionModel, Rule, State, get_plan_id};
 use crate::model::Head;
 
 /// One node's step towards `head` of `log`.
 #[derive(Clone, Copy)]
-struct Step {
-    log: usize,
-    node: usize,
-    records_index: usize,
-    first_plan: PlanId,
-    head: Head,
+pub(super) struct Step {
+    pub log: usize,
+    pub node: usize,
+    pub records_index: usize,
+    pub first_plan: PlanId,
+    pub head: Head,
     /// Whether Byzantine nodes and stale claims take part.
     is_adversarial: bool,
 }
@@ -119,11 +119,23 @@ impl RegionModel {
         })
     }
 
+    /// Returns whether `head` of `log` can become final at the office, which holds every record.
+    pub(super) fn can_finalize_at_office(&self, state: &State, log: usize, head: Head) -> bool {
+        let (node, records_index) = (self.cooperative.honest_count, self.cooperative.records.len() - 1);
+        let first_plan = self.get_first_plan(state, log);
+        let step = Step { log, node, records_index, first_plan, head, is_adversarial: true };
+        let get_lengths = |peer, side| [self.observe_claim(state, step, peer, side)];
+        let succession = &self.successions[log][node][records_index];
+        self.with_terms(state, log, head, |terms| succession.find_final_lengths(&[terms], get_lengths))
+            >= [head.get_length()]
+    }
+
     fn may_echo(&self, state: &State, step: Step) -> bool {
         let spec = &self.cooperative.logs[step.log];
         let leads_to_switch =
             |&(head, _): &_| step.head.is_prefix_of(head) && self.can_validate(state, Step { head, ..step });
         !state.logs[step.log][step.node].is_stopped
+            && self.may_echo_successor(state, step)
             && (!self.has_defect(Defect::EchoNeedsSwitch) || spec.switches.iter().any(leads_to_switch))
     }
 
@@ -133,6 +145,7 @@ impl RegionModel {
         let is_sealed = position.is_sealed || is_listed_by_closure || (state.seal.is_some() && !is_adversarial);
         let is_within_seal = state.seal.is_some_and(|heads| heads.iter().any(|sealed| sealed == head));
         !(position.is_stopped && self.has_defect(Defect::StopEndsRatification))
+            && self.is_within_cited_head(state, log, node, head)
             && (log > 0 || !is_sealed || is_within_seal || self.has_defect(Defect::IgnoredSeal))
     }
 
@@ -193,6 +206,10 @@ impl RegionModel {
                 let position = self.apply_rule(state, step, rule)?;
                 Some(state.with_change(|state| {
                     state.logs[step.log][step.node] = position;
+                    // The record that starts the successor also stops the abandoned log.
+                    if self.is_successor_log(step.log) {
+                        state.logs[ABANDONED_LOG][step.node].is_stopped = true;
+                    }
                     state.learn_closure(step.node, records[step.records_index].first_open_plan);
                 }))
             },
