@@ -63,11 +63,11 @@ pub enum Action {
     },
     ForceClosure,
     Retire(ChargerId),
-    /// Abandons the current logs of `chargers`, while the founding validators 0 and 1 are reported destroyed if
-    /// `reports_loss`. They are only cut off, and return.
+    /// Abandons the current logs of `chargers`, while `lost_validators` are reported destroyed. They are only cut off,
+    /// and return.
     Abandon {
         chargers: Vec<ChargerId>,
-        reports_loss: bool,
+        lost_validators: Vec<ChargerId>,
     },
     /// The new charger signs an entry, which a phone takes to `neighbor`.
     Enroll {
@@ -152,8 +152,12 @@ const ROLLOUT_EVENTS: [(DrawEvent, u32); 4] = [
     (Generator::draw_restore, 12),
 ];
 
-const ABANDONMENT_EVENTS: [(DrawEvent, u32); 3] =
-    [(Generator::draw_abandonment, 6), (Generator::draw_lost_quorum, 6), (Generator::draw_second_office, 3)];
+const ABANDONMENT_EVENTS: [(DrawEvent, u32); 4] = [
+    (Generator::draw_abandonment, 6),
+    (Generator::draw_lost_quorum, 6),
+    (Generator::draw_lost_set, 6),
+    (Generator::draw_second_office, 3),
+];
 
 /// Selects the events that a script has beyond [`EVENTS`].
 #[derive(Clone, Copy, PartialEq)]
@@ -359,16 +363,16 @@ impl Generator {
         self.actions.push(Action::Retire(charger));
     }
 
-    fn push_abandonment(&mut self, reports_loss: bool) -> Action {
+    fn push_abandonment(&mut self, lost_validators: &[ChargerId]) -> Action {
         let chargers = if self.rng.random() { VALLEYS[BUSY_VALLEY].into() } else { vec![self.draw_origin()] };
-        self.actions.push(Action::Abandon { chargers, reports_loss });
+        self.actions.push(Action::Abandon { chargers, lost_validators: lost_validators.into() });
         self.actions.last().unwrap().clone()
     }
 
     /// The chargers may go on selling before they hear of it, and lose their data just after their move.
     fn draw_abandonment(&mut self) {
         self.draw_sale();
-        self.push_abandonment(false);
+        self.push_abandonment(&[]);
         self.draw_broadcast(Party::Office);
         self.draw_sale();
         self.push_partition(ChargerId::range(0..CHARGER_COUNT), true);
@@ -380,7 +384,7 @@ impl Generator {
         self.actions.push(Action::PublishPlan { valley: BUSY_VALLEY, validators: self.validators.clone() });
         self.draw_transfers();
         self.actions.push(Action::CopyTwin);
-        self.push_abandonment(true);
+        self.push_abandonment(&VALLEYS[0][..2]);
         let route = Vec::from_iter(ChargerId::range(2..CHARGER_COUNT).map(Party::Charger).chain([Party::Office]));
         self.actions.push(Action::Gossip { route, tour_count: self.rng.random_range(2..=7) });
         self.draw_sale();
@@ -390,10 +394,32 @@ impl Generator {
         }
     }
 
+    /// The newest validators lose their quorum, so the decision plans others. The old quorum decides the idle twin's branch
+    /// meanwhile, and may return before the office's seal reaches anybody.
+    fn draw_lost_set(&mut self) {
+        let chargers = Vec::from_iter(ChargerId::range(0..CHARGER_COUNT));
+        self.actions.extend(chargers.iter().map(|&charger| Action::Sell { charger, requested_wh: 500 }));
+        self.push_partition(chargers.clone(), true);
+        let lost_count = self.rng.random_range(2..=3);
+        let honest_validators = self.validators.iter().copied().filter(|&charger| charger != TAMPERED);
+        let lost_validators = Vec::from_iter(honest_validators.take(lost_count));
+        self.actions.extend([Action::CopyTwin, Action::Sell { charger: TAMPERED, requested_wh: 60_000 }]);
+        self.push_partition([&lost_validators[..], &[TAMPERED]].concat(), false);
+        self.actions.extend(self.rng.random_bool(0.8).then_some(Action::SwapTwins));
+        self.push_abandonment(&lost_validators);
+        let survivors = chargers.iter().copied().filter(|charger| !lost_validators.contains(charger));
+        let route = Vec::from_iter(survivors.map(Party::Charger).chain([Party::Office]));
+        self.actions.push(Action::Gossip { route, tour_count: self.rng.random_range(2..=7) });
+        self.draw_sale();
+        if self.rng.random_bool(0.7) {
+            self.push_partition(chargers, false);
+        }
+    }
+
     /// The first copy's decision reaches a few chargers, and the second copy takes it again, under another plan.
     fn draw_second_office(&mut self) {
         self.actions.push(Action::BackUpOffice);
-        let (abandonment, witness) = (self.push_abandonment(false), self.draw_charger());
+        let (abandonment, witness) = (self.push_abandonment(&[]), self.draw_charger());
         self.actions.push(Action::Gossip { route: vec![Party::Office, Party::Charger(witness)], tour_count: 2 });
         self.draw_restore();
         self.draw_plan();

@@ -13,7 +13,9 @@ use cowbridge_office::{
     AbandonedLogs, Balances, ChargerLifecycle, CreditPositions, DutyKind, DutyOutcome, LogAbandoner, LogStarter,
     MemoryLease, Office, PlanPublisher, RecordRecovery, Replacements, ValidatorSets, list_duties,
 };
-use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, ChargerInfo, DriverId, Operation, SegmentWriter, TransferOrder};
+use cowbridge_protocol::{
+    BLOCK_LENGTH, ChargerId, ChargerInfo, DriverId, Operation, SegmentWriter, TransferOrder, ValidatorPlan,
+};
 use cowbridge_scenario::DAY_S;
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::Peer;
@@ -80,6 +82,12 @@ fn format_valley(valley: usize) -> String {
 
 fn build_founding_set() -> QuorumSet {
     QuorumSet::new_flat(3, ChargerId::range(0..4))
+}
+
+/// Returns whether `plan` has a quorum without the tampered charger, and any two quorums share an honest validator.
+fn tolerates_tampered_charger(plan: &ValidatorPlan) -> bool {
+    let (size, threshold) = (plan.validators.len(), plan.threshold as usize);
+    !plan.validators.contains(&TAMPERED) || (threshold < size && 2 * threshold > size + 1)
 }
 
 impl Execution {
@@ -167,7 +175,7 @@ impl Execution {
                 ChargerLifecycle::new(&mut self.cooperative.office).retire_charger(log, time)?;
                 self.retired_chargers.insert(charger);
             }
-            Action::Abandon { ref chargers, reports_loss } => self.abandon_logs(chargers, reports_loss)?,
+            Action::Abandon { ref chargers, ref lost_validators } => self.abandon_logs(chargers, lost_validators)?,
             Action::Enroll { valley, neighbor } => self.enroll_charger(valley, neighbor)?,
             Action::IssueKey(charger) => self.issue_key(charger)?,
             Action::ResumeOffice => RecordRecovery::new(&mut self.cooperative.office).accept_records(time)?,
@@ -373,20 +381,25 @@ impl Execution {
         Ok(())
     }
 
-    /// It is skipped where the office would plan validators by itself: those could be too few for the tampered one.
-    fn abandon_logs(&mut self, chargers: &[ChargerId], reports_loss: bool) -> anyhow::Result<()> {
+    /// It is skipped if the office drafts a plan that does not tolerate the tampered charger.
+    fn abandon_logs(&mut self, chargers: &[ChargerId], lost_validators: &[ChargerId]) -> anyhow::Result<()> {
         let (office, time) = (&mut self.cooperative.office, self.cooperative.time);
         let directory = office.get_node().get_replica().get_directory();
         let logs = chargers.iter().map(|&charger| directory.find_current_log(charger));
         let logs = BTreeSet::from_iter(logs.filter(|&log| !directory.is_abandoned(log)));
-        Replacements::new(office).set_destroyed_chargers(ChargerId::range(0..2).filter(|_| reports_loss).collect());
+        Replacements::new(office).set_destroyed_chargers(lost_validators.into());
         let draft = LogAbandoner::new(office).draft_abandonment(&logs, time);
         Replacements::new(office).set_destroyed_chargers(Vec::new());
-        if let Some(draft) = draft.ok().filter(|draft| draft.plans.is_empty()) {
-            let waiting_logs = LogAbandoner::new(office).sign_abandonment(draft, false, time)?;
-            self.metrics.add("abandonments", (logs.len() - waiting_logs.len()) as u64);
-            self.metrics.add("reserved_successors", waiting_logs.len() as u64);
-        }
+        let Some(draft) = draft.ok().filter(|draft| draft.plans.iter().all(tolerates_tampered_charger)) else {
+            self.metrics.add("skipped_abandonments", 1);
+            return Ok(());
+        };
+        let busy_plans = draft.plans.iter().filter(|plan| plan.valley == format_valley(BUSY_VALLEY));
+        self.planned_validators.extend(busy_plans.map(|plan| plan.validators.clone()));
+        self.metrics.add("abandonment_plans", draft.plans.len() as u64);
+        let waiting_logs = LogAbandoner::new(office).sign_abandonment(draft, false, time)?;
+        self.metrics.add("abandonments", (logs.len() - waiting_logs.len()) as u64);
+        self.metrics.add("reserved_successors", waiting_logs.len() as u64);
         Ok(())
     }
 

@@ -80,7 +80,8 @@ fn honest_logs_converge_after_rare_events_during_a_rollout() {
 
 #[test]
 fn honest_chargers_continue_after_rare_events_around_abandonments() {
-    let counter_names = ["abandonments", "reserved_successors", "replacements", "convictions", "moved_chargers"];
+    let counter_names =
+        ["abandonments", "abandonment_plans", "reserved_successors", "replacements", "convictions", "moved_chargers"];
     check_swarm(0..96, Theme::Abandonment, &counter_names);
 }
 

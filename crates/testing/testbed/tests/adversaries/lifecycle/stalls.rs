@@ -41,7 +41,7 @@ fn assert_abandonment_ends_stall(mut actions: Vec<Action>) {
         Action::ResumeOffice,
         build_full_tour(),
         Action::PublishPlan { valley: BUSY_VALLEY, validators: [4, 7, 8, 9].map(ChargerId).into() },
-        Action::Abandon { chargers, reports_loss: false },
+        Action::Abandon { chargers, lost_validators: Vec::new() },
         build_full_tour(),
     ]);
     // A restored office first has the indexes of the successors reserved.
@@ -106,7 +106,7 @@ pub(super) fn assert_forked_log_survives_lost_quorum(is_certified: bool) {
         if is_quorum_lost && !is_certified {
             assert!(run_script(&script).unwrap_err().to_string().contains("log=3 differs"));
             script.actions.push(Action::Gossip { route: script.drain_route.clone(), tour_count: 4 });
-            script.actions.push(Action::Abandon { chargers: vec![TAMPERED], reports_loss: false });
+            script.actions.push(Action::Abandon { chargers: vec![TAMPERED], lost_validators: Vec::new() });
         }
         run_script(&script)
     });
