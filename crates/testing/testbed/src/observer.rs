@@ -206,6 +206,8 @@ pub struct ReplicaReport {
     cost: audit::ChargerCost,
     /// Of every log.
     compact_ends: Vec<LogEnd>,
+    /// The hash of the last final entry of each abandoned log that has one.
+    abandoned_hashes: BTreeMap<ChargerId, audit::Hash>,
     /// Of the logs of tampered and destroyed chargers.
     log_ends: Vec<audit::LogEnd>,
     /// The entries of tampered logs that the first charger may lack. They have driver numbers instead of indexes.
@@ -269,6 +271,10 @@ impl ReplicaReport {
             },
             cost: count_valley_states(observer, replica),
             compact_ends: list_log_ends(replica),
+            abandoned_hashes: (replica.list_log_ids())
+                .filter(|&log| replica.get_directory().is_abandoned(log) && replica.get_processed_length(log) > 0)
+                .filter_map(|log| Some((log, replica.get_processed_claim(log)?.hash)))
+                .collect(),
             log_ends: scope.tampered_logs.union(&scope.destroyed_logs).map(find_last_log).map(describe_log).collect(),
             late_rows,
         }
@@ -328,7 +334,7 @@ impl ReplicaReport {
                     }));
                 }
             }
-            record.differences.extend(list_differences(report.replica.charger, &report.compact_ends, ledger_ends));
+            record.differences.extend(list_differences(&report, ledger_ends));
             record.log_ends.extend(report.log_ends);
             record.replicas.push(report.replica);
             record.charger_costs.push(report.cost);
@@ -373,18 +379,21 @@ pub fn list_log_ends(replica: &Replica) -> Vec<LogEnd> {
     replica.list_log_ids().map(describe_log).collect()
 }
 
-/// Returns the first few logs whose final prefix at `observer` is not the one in `reference`.
-fn list_differences(observer: ChargerId, ends: &[LogEnd], reference: &[LogEnd]) -> Vec<audit::Difference> {
+/// Returns the first few logs whose final prefix in `report` is not the one in `reference`, and every such abandoned log.
+fn list_differences(report: &ReplicaReport, reference: &[LogEnd]) -> Vec<audit::Difference> {
+    let (observer, ends) = (report.replica.charger, &report.compact_ends);
     let get_prefix = |end: &LogEnd| (end.final_length, end.final_hash_prefix);
     let differing = ChargerId::enumerate(ends.iter().zip(reference))
         .filter(|(_, (end, other))| get_prefix(end) != get_prefix(other));
-    let describe = |(charger, (end, _)): (ChargerId, (&LogEnd, _))| audit::Difference {
+    let describe = |(charger, (end, other)): (ChargerId, (&LogEnd, &LogEnd))| audit::Difference {
         observer,
         charger,
         final_length: end.final_length.into(),
         held_length: u64::from(end.final_length) + u64::from(end.pending_count),
+        final_hash: report.abandoned_hashes.get(&charger).copied().filter(|_| end.final_length <= other.final_length),
     };
-    differing.take(MAX_DIFFERENCE_COUNT).map(describe).collect()
+    let rows = differing.map(describe).enumerate();
+    rows.filter(|(index, row)| *index < MAX_DIFFERENCE_COUNT || row.final_hash.is_some()).map(|(_, row)| row).collect()
 }
 
 /// Lists at least one row. `find_driver` takes a driver's number.

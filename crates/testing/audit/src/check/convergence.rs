@@ -4,13 +4,15 @@
 //! An honest log stops growing with the sales, so it must end equal everywhere. A tampered charger can release an entry
 //! at the last contact, so only those of its entries that were final somewhere by the middle of the drain are due.
 //!
-//! An abandoned log has lost the validators that would spread its last decisions, so its final prefixes may differ.
+//! An abandoned log has lost the validators that would spread its last decisions, so its final lengths may differ. A
+//! shorter prefix must still be the ledger's, and a sampled entry that was final a week before the first loss is due.
 //!
 //! A charger whose windows add up to less than twice the ledger may lack entries. It must have the certified heads.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cowbridge_ids::ChargerId;
+use cowbridge_scenario::{DAY_S, FaultKind};
 
 use super::Findings;
 use crate::record::{Difference, Finality, LedgerRow, LogEnd, Replica};
@@ -19,13 +21,26 @@ use crate::run::Run;
 /// The counters of `metrics.json` that add up to the ledger's size.
 const LEDGER_COUNTERS: [&str; 2] = ["ledger_bytes.operations", "ledger_bytes.records"];
 const MIN_WINDOWS_PER_LEDGER: u64 = 2;
+/// An entry of an abandoned log is due everywhere if it was final anywhere this long before the first destruction.
+const MAX_PROPAGATION_S: i64 = 7 * DAY_S;
 
 pub fn check_convergence(run: &Run, findings: &mut Findings) {
     let may_lack_entries = &mark_short_windows(run);
     check_replicas(run, may_lack_entries, findings);
     check_sampled_entries(run, may_lack_entries, findings);
     check_tampered_logs(run, may_lack_entries, findings);
+    check_abandoned_prefixes(run, findings);
     check_ledger(run, findings);
+}
+
+fn check_abandoned_prefixes(run: &Run, findings: &mut Findings) {
+    for row in run.record.differences.iter().filter(|row| run.is_survivor[row.observer]) {
+        let Some((hash, sequence)) = row.final_hash.zip(row.final_length.checked_sub(1)) else { continue };
+        findings.require(run.find_final_hash(row.charger, sequence) == Some(hash), || {
+            let (entry, observer) = (run.describe_entry(row.charger, sequence), run.get_charger_id(row.observer));
+            format!("the final prefix of an abandoned log at observer_id={observer} differs from ledger.csv at {entry}")
+        });
+    }
 }
 
 /// Returns, per charger, whether its windows are too few for the ledger and the record has its certified heads. The first
@@ -126,10 +141,13 @@ fn check_certified_heads(run: &Run, replica: &Replica, reference: &Replica, find
 }
 
 fn check_sampled_entries(run: &Run, may_lack_entries: &[bool], findings: &mut Findings) {
+    let destructions = run.scenario.faults.iter().filter(|fault| fault.kind == FaultKind::Destroy);
+    let due_time = destructions.map(|fault| fault.time - MAX_PROPAGATION_S).min();
     for session in &run.sampled_sessions {
+        let is_due = session.final_times.iter().flatten().any(|&time| Some(time) <= due_time);
         let (charger, sequence) = (session.plug_in.charger, session.receipt.sequence);
         if run.find_final_hash(charger, sequence) == Some(session.receipt.entry_hash)
-            && !run.is_booked(charger, sequence)
+            && (is_due || !run.is_booked(charger, sequence))
         {
             for (index, &observer) in run.survivors.iter().enumerate() {
                 let (times, file_name) = match may_lack_entries[observer] {

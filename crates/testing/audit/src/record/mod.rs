@@ -186,6 +186,8 @@ pub struct Difference {
     pub final_length: u64,
     /// Tells missing entries from missing votes.
     pub held_length: u64,
+    /// The hash of the last final entry of an abandoned log, if `final_length` is at most the ledger's.
+    pub final_hash: Option<Hash>,
 }
 
 /// At the end, `observer` holds `final_length` entries of the log of `charger` as final, applied or not.

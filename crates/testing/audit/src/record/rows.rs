@@ -255,10 +255,12 @@ impl RecordRow for ChargerCost {
 impl RecordRow for Difference {
     const FILE_NAME: &str = "differences.csv";
     const COLUMNS: &[&str] = &["observer_id", "charger_id", "final_length", "held_length"];
+    const OPTIONAL_COLUMNS: &[&str] = &["final_hash"];
 
     fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         let (observer, charger) = (scenario.get_charger_id(self.observer), scenario.get_charger_id(self.charger));
-        writer.write_row(&[&observer, &charger, &self.final_length, &self.held_length])
+        let hash = OrEmpty(self.final_hash.map(hex::encode));
+        writer.write_row(&[&observer, &charger, &self.final_length, &self.held_length, &hash])
     }
 
     fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
@@ -267,6 +269,7 @@ impl RecordRow for Difference {
             charger: resolver.parse_charger(row.get_cell("charger_id"))?,
             final_length: row.get_cell("final_length").parse_integer()?,
             held_length: row.get_cell("held_length").parse_integer()?,
+            final_hash: row.get_cell("final_hash").parse_optional(parse_hash)?,
         })
     }
 }

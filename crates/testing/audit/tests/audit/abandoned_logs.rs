@@ -73,3 +73,36 @@ fn sale_of_a_destroyed_charger_is_excused_only_in_an_abandoned_log_that_a_surviv
         record.plug_ins[6].driver = record.plug_ins[4].driver;
     });
 }
+
+#[test]
+fn shorter_final_prefix_of_an_abandoned_log_must_match_the_ledger() {
+    let shorten_prefix = |record: &mut RunRecord, hash_byte| {
+        let (observer, charger, final_hash) = (ChargerId(2), ChargerId(0), Some([hash_byte; 32]));
+        record.abandoned_logs.push(AbandonedLog { charger, final_length: 3, length: 3, successor_log: Some(5) });
+        record.replicas.iter_mut().for_each(|replica| replica.final_entry_count = 1);
+        record.differences.push(Difference { observer, charger, final_length: 2, held_length: 3, final_hash });
+    };
+    let (scenario, mut record) = build_run();
+    shorten_prefix(&mut record, 2);
+    let verdicts = check_record(&scenario, &record);
+    assert!(verdicts.passed, "{verdicts}");
+    assert_violation("equal_ledgers", "at observer_id=C2 differs from ledger.csv", |record| shorten_prefix(record, 3));
+}
+
+#[test]
+fn booked_sale_is_due_everywhere_if_it_was_final_a_week_before_the_first_destruction() {
+    for (age_s, expected_checks) in [(7 * 24 * HOUR_S - 1, &[][..]), (7 * 24 * HOUR_S, &["equal_ledgers"])] {
+        let (mut scenario, mut record) = build_run();
+        book_sale(&mut record);
+        let time = 22 * HOUR_S;
+        record.finality.push(Finality {
+            time,
+            observer: ChargerId(1),
+            charger: ABANDONED,
+            sequence: 0,
+            entry_hash: [4; 32],
+        });
+        scenario.faults.last_mut().unwrap().time = time + age_s;
+        assert_eq!(check_record(&scenario, &record).list_failed_checks(), expected_checks, "age_s={age_s}");
+    }
+}

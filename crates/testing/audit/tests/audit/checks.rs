@@ -123,6 +123,7 @@ fn promise_6_fails_on_unequal_ledgers() {
             charger: ChargerId(0),
             final_length: 2,
             held_length: 3,
+            final_hash: None,
         });
     });
     assert_violation(name, "no row of observer_id=C2", |record| record.finality.truncate(5));
