@@ -11,7 +11,7 @@ use cowbridge_harness::{Branch, Cooperative, DRIVER_COUNT, Founding, Machine, Un
 use cowbridge_node::{Disks, Identity, Node, provision_identity};
 use cowbridge_office::{
     AbandonedLogs, Balances, ChargerLifecycle, CreditPositions, DutyKind, DutyOutcome, LogAbandoner, LogStarter,
-    MemoryLease, Office, PlanPublisher, RecordRecovery, Replacements, ValidatorSets, list_duties,
+    MemoryLease, Office, OfficeError, PlanPublisher, RecordRecovery, Replacements, ValidatorSets, list_duties,
 };
 use cowbridge_protocol::{
     BLOCK_LENGTH, ChargerId, ChargerInfo, DriverId, Operation, SegmentWriter, TransferOrder, ValidatorPlan,
@@ -234,10 +234,14 @@ impl Execution {
         self.cooperative.send_courier_to_office();
         let (office, time) = (&mut self.cooperative.office, self.cooperative.time);
         for duty in list_duties(office.find_hold(false).is_some()) {
-            if let DutyKind::Ledger(duty) = duty.kind
-                && let DutyOutcome::Replacements(replacements) = office.run_duty(duty, time)?
-            {
-                self.metrics.add("replacements", replacements.len() as u64);
+            let DutyKind::Ledger(duty) = duty.kind else { continue };
+            match office.run_duty(duty, time) {
+                Ok(DutyOutcome::Replacements(replacements)) => {
+                    self.metrics.add("replacements", replacements.len() as u64)
+                }
+                // Phones complete a restored ledger. The balances after the drain require that.
+                Err(OfficeError::LedgerIncomplete { .. }) if self.has_restored_office => {}
+                result => _ = result?,
             }
         }
         Ok(())
