@@ -90,18 +90,25 @@ fn lost_validators_cannot_certify_an_abandoned_log() {
     cooperative.check_exhaustively(|_, state| state.certifications[SUCCESSOR_LOG].head.get_length() == 2);
 }
 
-/// The two sets share node 3, and a Byzantine node. Old validators that are gone never return.
+/// The two sets share node 3, and a node that is Byzantine or honest. Old validators that are gone never return.
 #[test]
 fn all_events_around_an_abandonment_keep_every_invariant() {
     let seed_count = if is_large_run() { 10_000 } else { 60 };
-    for (is_origin_forking, old_nodes) in iproduct!([false, true], [[0, 1, 2, 3], [0, 3, 10, 11]]) {
+    let faults = [(false, true), (true, false), (true, true)];
+    for ((is_origin_forking, has_byzantine_node), old_nodes) in iproduct!(faults, [[0, 1, 2, 3], [0, 3, 10, 11]]) {
         let mut cooperative = create_abandonment(2, is_origin_forking);
+        let shared_node = if has_byzantine_node { BYZANTINE } else { NodeIndex(7) };
         for log in &mut cooperative.logs {
-            let sets = [old_nodes, [3, 4, 5, 6]].map(|nodes| nodes.map(NodeIndex).into_iter().chain([BYZANTINE]));
+            let sets = [old_nodes, [3, 4, 5, 6]].map(|nodes| nodes.map(NodeIndex).into_iter().chain([shared_node]));
             log.plans = sets.map(|nodes| create_plan(4, nodes)).into();
         }
-        let cooperative =
-            Cooperative { honest_count: 7, byzantine_nodes: vec![BYZANTINE], unreliable_node: Some(3), ..cooperative };
+        let cooperative = Cooperative {
+            honest_count: 7 + usize::from(!has_byzantine_node),
+            byzantine_nodes: Vec::from_iter(has_byzantine_node.then_some(BYZANTINE)),
+            allows_double_booking: is_origin_forking && has_byzantine_node,
+            unreliable_node: Some(3),
+            ..cooperative
+        };
         let states = cooperative.run_randomly(seed_count).unwrap();
         assert!(states.iter().any(|state| state.is_final_everywhere(SUCCESSOR_LOG, 2)), "old_nodes={old_nodes:?}");
     }
@@ -112,4 +119,17 @@ fn all_events_around_an_abandonment_keep_every_invariant() {
 fn validator_that_loses_its_data_lets_the_office_book_reissued_credit() {
     let cooperative = Cooperative { unreliable_node: Some(1), ..create_abandonment(1, true) };
     assert!(cooperative.can_violate(None, SINGLE_BOOKING));
+}
+
+/// A known issue: node 0 accepts the other branch before the decision, and forms a blocking set with the Byzantine node.
+/// The cited head limits only ratifications, so nodes 1 and 2 accept that branch after their echo of the successor.
+#[test]
+fn byzantine_validator_and_an_earlier_accept_let_the_office_book_reissued_credit() {
+    let mut cooperative = Cooperative { honest_count: 3, ..create_abandonment(1, true) };
+    for log in &mut cooperative.logs {
+        log.plans[1] = create_plan(3, [NodeIndex(0), NodeIndex(1), NodeIndex(2), BYZANTINE]);
+        log.heads = Head::parse_list("a");
+    }
+    assert!(!cooperative.can_violate(None, SINGLE_BOOKING), "control");
+    assert!(Cooperative { byzantine_nodes: vec![BYZANTINE], ..cooperative }.can_violate(None, SINGLE_BOOKING));
 }

@@ -471,13 +471,13 @@ pub fn gossip_separately(cooperative: &mut Cooperative, chargers: &[u32]) {
     cooperative.courier = courier;
 }
 
-/// The cut-off quorum finalizes a sale of 9 kWh by the seller's twin.
-fn sell_on_other_branch() -> Cooperative {
+/// The cut-off quorum finalizes a sale of 9 kWh by the seller's twin, also at the `witnesses`.
+pub fn sell_on_other_branch(witnesses: &[u32]) -> Cooperative {
     let mut cooperative = create_running_cooperative();
     let mut twin = cooperative.machines[SELLER].duplicate().unwrap();
     std::mem::swap(&mut twin, &mut cooperative.machines[SELLER]);
     cooperative.buy_energy(DRIVER, SELLER, 9_000).unwrap();
-    gossip_separately(&mut cooperative, &[SELLER.0, 0, 1, 2]);
+    gossip_separately(&mut cooperative, &[&[SELLER.0][..], &CUT_OFF, witnesses].concat());
     std::mem::swap(&mut twin, &mut cooperative.machines[SELLER]);
     assert_eq!(cooperative.machines[0].list_final_payments(SELLER).len(), 2);
     cooperative
@@ -486,7 +486,7 @@ fn sell_on_other_branch() -> Cooperative {
 /// The office reissues all the credit after [`sell_on_other_branch`]. Its seal has reached nobody yet.
 /// Unless `is_reported`, the cut-off quorum is only silent, and the treasurer names the seller.
 pub fn sell_on_both_branches(is_reported: bool) -> Cooperative {
-    let mut cooperative = sell_on_other_branch();
+    let mut cooperative = sell_on_other_branch(&[]);
     if is_reported {
         abandon_cut_off_quorum(&mut cooperative);
     } else {
@@ -543,7 +543,7 @@ pub fn compute_excess_wh_after_return(cooperative: &mut Cooperative) -> i64 {
 #[test]
 fn validators_echo_a_successor_only_once_they_hold_the_closure() {
     for has_late_closure in [false, true] {
-        let mut cooperative = sell_on_other_branch();
+        let mut cooperative = sell_on_other_branch(&[]);
         abandon_cut_off_quorum(&mut cooperative);
         let mut deliver_and_report = |is_delivered| {
             deliver_records(&mut cooperative, is_delivered);

@@ -229,7 +229,7 @@ impl RegionModel {
     /// Returns whether the office can book a sale whose credit it has reissued. It books the final prefix of the abandoned
     /// log, and the entries up to a terminal head that a final entry cites. Any claim may reach it after the reissue.
     pub(super) fn can_book_reissued_credit(&self, state: &State) -> bool {
-        self.cooperative.abandonment.is_some_and(|spec| {
+        self.cooperative.abandonment.filter(|_| !self.cooperative.allows_double_booking).is_some_and(|spec| {
             let is_reissued = |head| self.sum_reissued_credit(state) + count_sales(ABANDONED_LOG, head) > spec.credit;
             let mut heads = self.cooperative.logs[ABANDONED_LOG].heads.iter().copied();
             heads.any(|head| is_reissued(head) && self.can_finalize_at_office(state, ABANDONED_LOG, head))

@@ -195,6 +195,8 @@ pub struct Cooperative {
     pub start_plans: Vec<usize>,
     /// Makes log 0 the successor of log 1.
     pub abandonment: Option<AbandonmentSpec>,
+    /// Disables [`SINGLE_BOOKING`], for a configuration in which a known issue violates it.
+    pub allows_double_booking: bool,
     /// A head of log 0 that is final at all honest nodes but the last one from the start.
     pub initial_head: Option<Head>,
     pub defect: Option<Defect>,
