@@ -3,7 +3,7 @@
 
 use cowbridge_protocol::{ChargerId, ROUND_MINUTES, SnapshotDescriptor};
 
-use crate::Replica;
+use crate::{Replica, ValleyState};
 
 /// They fill about 32 windows of 2 MB, and are ten weeks of the full region.
 pub const DEFAULT_MIN_SKIPPED_ENTRY_COUNT: u64 = 8_000_000;
@@ -20,13 +20,20 @@ const STALL_ROUND_COUNT: u32 = 4 * 24 * 60 / ROUND_MINUTES;
 pub(super) struct StartPolicy {
     min_skipped_entry_count: u64,
     disk_entry_count: u64,
-    /// The entries that the node has yet to process.
+    /// The entries that the node has yet to process, without those of certified valleys. Their arrival is no progress.
     missing_count: u64,
-    /// Those, and the ones that it has skipped or pruned.
+    /// The missing entries of all valleys, and the ones that the node has skipped or pruned.
     absent_count: u64,
-    /// When `missing_count` has last changed, and the contacts since.
+    /// When `missing_count` has last fallen or been 0, and the contacts since.
     progress_round: u32,
     idle_contact_count: u32,
+}
+
+/// The entries of one valley's newest snapshot that the node lacks.
+struct ValleyCounts {
+    target: ValleyState,
+    missing_count: u64,
+    skipped_count: u64,
 }
 
 impl Default for StartPolicy {
@@ -43,13 +50,16 @@ impl Default for StartPolicy {
 }
 
 impl StartPolicy {
-    fn record_contact(&mut self, missing_count: u64, skipped_count: u64, round: u32) {
-        if std::mem::replace(&mut self.missing_count, missing_count) == missing_count {
+    fn record_contact(&mut self, valleys: &[ValleyCounts], round: u32) {
+        let followed = valleys.iter().filter(|it| it.target != ValleyState::Certified);
+        let missing_count = followed.map(|it| it.missing_count).sum();
+        // A later snapshot raises the count, although nothing has arrived.
+        if (1..=missing_count).contains(&std::mem::replace(&mut self.missing_count, missing_count)) {
             self.idle_contact_count = self.idle_contact_count.saturating_add(1);
         } else {
             (self.progress_round, self.idle_contact_count) = (round, 0);
         }
-        self.absent_count = missing_count + skipped_count;
+        self.absent_count = valleys.iter().map(|it| it.missing_count + it.skipped_count).sum();
     }
 
     fn is_too_many(&self, entry_count: u64) -> bool {
@@ -88,14 +98,17 @@ impl Replica {
 
     /// Call it at the start of each contact.
     pub(super) fn update_start_policy(&mut self, round: u32) {
-        let (mut missing_count, mut skipped_count) = (0, 0);
-        for newest in self.list_catalogs().filter_map(|(_, catalog)| catalog.get_newest()) {
-            for (log, start, length) in self.list_processed_lengths(newest) {
+        let mut valleys = Vec::new();
+        for (valley, catalog) in self.list_catalogs() {
+            let (mut missing_count, mut skipped_count) = (0, 0);
+            for (log, start, length) in catalog.get_newest().into_iter().flat_map(|it| self.list_processed_lengths(it))
+            {
                 missing_count += u64::from(start.saturating_sub(length));
                 skipped_count += u64::from(self.get_start_length(log).min(length));
             }
+            valleys.push(ValleyCounts { target: self.get_valley_target(valley), missing_count, skipped_count });
         }
-        self.valley_snapshots.start_policy.record_contact(missing_count, skipped_count, round);
+        self.valley_snapshots.start_policy.record_contact(&valleys, round);
     }
 
     /// Returns whether the node should start from `descriptor` instead of waiting for the entries before it.
@@ -113,5 +126,28 @@ impl Replica {
                 || (lacks_most || is_stale) && policy.is_too_many(policy.absent_count)
                 || list_lacking_logs().any(|(log, _, length)| length < self.get_start_length(log))
                 || policy.has_stalled(round) && may_be_pruned())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_arrivals_in_a_followed_or_applied_valley_postpone_a_stall() {
+        // The change per contact of the missing entries of an applied valley, and of a certified one.
+        for (changes, expected) in [([0, 0], true), ([0, -1], true), ([1, 0], true), ([-1, 0], false)] {
+            let mut policy = StartPolicy::default();
+            for round in 0..=STALL_CONTACT_COUNT {
+                assert!(!policy.has_stalled(round), "changes={changes:?}, round={round}");
+                let count_entries = |(target, change): (ValleyState, i64)| {
+                    let missing_count = 1_000_u64.strict_add_signed(change * i64::from(round));
+                    ValleyCounts { target, missing_count, skipped_count: 0 }
+                };
+                let valleys = [(ValleyState::Applied, changes[0]), (ValleyState::Certified, changes[1])];
+                policy.record_contact(&valleys.map(count_entries), round);
+            }
+            assert_eq!(policy.has_stalled(STALL_CONTACT_COUNT), expected, "changes={changes:?}");
+        }
     }
 }
