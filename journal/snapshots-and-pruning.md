@@ -12,6 +12,7 @@ After five years a charger of the full region held 7.6 GB, and a new one needed 
 | Every checkpoint repeats the newest snapshot | Gossip keeps one certificate per valley, and any of them must tell a new charger where to start | Carrying an old certificate with the pieces: its plan may be closed |
 | A new snapshot is proposed only in every fourth round | A validator that holds other records cannot sign it, and the other rounds must still give certificates | |
 | The header has earlier hashes at doubling distances | A node whose guard names an earlier accept starts at most twice as far back, and can check its fingerprint | Dropping the ballot: the validator might contradict its own accept |
+| A start keeps the hash of every claim of the ballot, and is allowed once those are all final | The ballot of a valley that becomes certified gets no more votes. Its last echo otherwise barred every later start, and the transfers in a gap of the lists never arrived | Letting a certificate advance the ballot: that changes the voting rules |
 | The live records are part of the snapshot | The certificate vouches for the selection, so a node can stop asking for the others | A list from the office: it does not know what a valley has deposited by then |
 | Pieces travel only on request, and a waiting charger refuses the entries that they replace | Otherwise old entries take the windows. It takes them again after 16 contacts without a piece | Spreading snapshots like releases: every charger would pay for 40 of them every five weeks |
 | The archive is a set of files, and a pass copies what must stay out of the oldest | Deleting a file frees space on every file system, and a crash only wastes the copies | Punching holes: frames of all logs are interleaved, and are smaller than a page |

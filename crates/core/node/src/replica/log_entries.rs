@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cowbridge_ledger::Chain;
-use cowbridge_protocol::{BLOCK_LENGTH, Claim, Hash, Segment, SegmentWriter};
+use cowbridge_protocol::{BLOCK_LENGTH, Claim, Hash, Segment, SegmentWriter, Side};
 use serde::{Deserialize, Serialize};
 
 use super::archive_index::ArchiveIndex;
@@ -14,8 +14,8 @@ use super::archiving::ArchivedBlocks;
 pub(crate) struct LogStart {
     /// Those entries. They are whole blocks, and a certified snapshot covers them.
     pub claim: Claim,
-    /// The shorter prefix that the ballot had accepted then. Statements and the guard name it until the next accept.
-    pub accepted_claim: Option<Claim>,
+    /// Per side, the shorter prefix that the ballot had backed then. Statements and the guard name it until the next claim.
+    pub backed_claims: [Option<Claim>; Side::COUNT],
 }
 
 #[derive(Default)]
@@ -51,8 +51,8 @@ impl LogEntries {
 
     /// Returns the hash at a `length` up to the start, if the start has kept it.
     pub fn find_start_hash(&self, length: u32) -> Option<Hash> {
-        let LogStart { claim, accepted_claim } = self.get_start()?;
-        Some([claim].into_iter().chain(accepted_claim).find(|claim| claim.length == length)?.hash)
+        let LogStart { claim, backed_claims } = self.start.as_deref()?;
+        Some([claim].into_iter().chain(backed_claims.iter().flatten()).find(|claim| claim.length == length)?.hash)
     }
 
     pub fn find_tip_hash(&self) -> Option<Hash> {

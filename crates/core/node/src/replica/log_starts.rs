@@ -24,16 +24,21 @@ impl Replica {
         let (log, ballot) = (self.get_log(id), self.get_log(id).get_ballot());
         // Any two final prefixes agree. So a ballot that claims nothing else needs only its own hash, which the start keeps.
         let is_final = ballot.get_backed() == ballot.get_finalized() && !log.is_detached(Side::Accepted);
-        is_final || ballot.can_start_from_snapshot(length)
+        // Likewise after a certificate. A ballot of a certified valley gets no votes, and so stays as it was when applied.
+        let is_certified =
+            ballot.get_backed() <= log.get_finalized() && !Side::ALL.iter().any(|&it| log.is_detached(it));
+        is_final || is_certified || ballot.can_start_from_snapshot(length)
     }
 
     fn describe_start(&self, id: ChargerId, claim: Claim) -> Option<LogStart> {
-        let accepted_length = Some(self.get_log(id).get_accepted()).filter(|length| (1..claim.length).contains(length));
-        let accepted_claim = match accepted_length {
-            Some(length) => Some(self.get_claim(id, length)?),
-            None => None,
-        };
-        self.can_start_at(id, claim.length).then_some(LogStart { claim, accepted_claim })
+        let mut backed_claims = [None; Side::COUNT];
+        for side in Side::ALL {
+            let length = self.get_log(id).get_length(side);
+            if (1..claim.length).contains(&length) {
+                backed_claims[side as usize] = Some(self.get_claim(id, length)?);
+            }
+        }
+        self.can_start_at(id, claim.length).then_some(LogStart { claim, backed_claims })
     }
 
     /// Drops the entries and the state of log `id`, and continues after the certified prefix `claim`, which is longer.
