@@ -22,7 +22,7 @@ const SAMPLE_DIVISOR: usize = 32;
 /// Each contact lowers the remembered window by at most this fraction, so that a few short ones change nothing.
 const WINDOW_DECAY_DIVISOR: usize = 64;
 
-/// It is in memory only. The roster's figures stand in after a start.
+/// It is in memory only. After a start, the roster's figures and [`Self::assume_large`] stand in.
 #[derive(Default)]
 pub(super) struct LedgerGrowth {
     listed_daily_bytes: usize,
@@ -51,6 +51,16 @@ impl LedgerGrowth {
     pub fn set_listed_bytes(&mut self, daily_bytes: usize) {
         self.listed_daily_bytes = daily_bytes;
         self.update_state();
+    }
+
+    /// The ledger then counts as large until the measurements of about two days have shown otherwise.
+    pub fn assume_large(&mut self) {
+        let min_bytes = self.get_window_bytes().saturating_mul(LARGE_WINDOW_COUNT);
+        (self.measured_daily_bytes, self.is_large) = (self.measured_daily_bytes.max(min_bytes), true);
+    }
+
+    fn get_window_bytes(&self) -> usize {
+        self.window_bytes.unwrap_or(DEFAULT_WINDOW_BYTES as usize)
     }
 
     /// Returns the bytes of the entries that have arrived in the last day, and of one statement per signer.
@@ -92,7 +102,7 @@ impl LedgerGrowth {
 
     fn update_state(&mut self) {
         let window_count = if self.is_large { SMALL_WINDOW_COUNT } else { LARGE_WINDOW_COUNT };
-        let max_bytes = self.window_bytes.unwrap_or(DEFAULT_WINDOW_BYTES as usize).saturating_mul(window_count);
+        let max_bytes = self.get_window_bytes().saturating_mul(window_count);
         self.is_large = self.listed_daily_bytes.max(self.measured_daily_bytes) > max_bytes;
     }
 }

@@ -148,6 +148,10 @@ impl Gossip {
         self.ledger_growth.set_listed_bytes(estimate_listed_bytes(replica.get_directory()));
     }
 
+    pub fn assume_large_ledger(&mut self) {
+        self.ledger_growth.assume_large();
+    }
+
     /// Returns whether a day's entries exceed what a phone carries.
     pub fn is_ledger_large(&self) -> bool {
         self.ledger_growth.is_large()

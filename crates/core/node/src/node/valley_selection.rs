@@ -108,6 +108,11 @@ impl Node {
         self.select_valley_states(None);
     }
 
+    /// Treats the ledger as large from the next selection on, until its measured growth shows otherwise.
+    pub fn assume_large_ledger(&mut self) {
+        self.gossip.assume_large_ledger();
+    }
+
     /// Overrides the selection for the valley named `valley` until the next start, or with `None` ends that. It has no effect
     /// before ledger format 4, at the office, or on a valley that the charger must apply.
     pub fn force_valley_state(&mut self, valley: &str, state: Option<ValleyState>) {
@@ -215,6 +220,10 @@ impl Node {
         let (is_first_selection, has_new_logs) = (self.valley_selector.order.is_empty(), self.update_valley_order());
         if has_new_logs {
             self.gossip.update_roster(&self.replica);
+        }
+        // A start loses the measurements. Following the distant valleys until there are new ones would replay all of them.
+        if is_first_selection && self.replica.list_log_ids().any(|log| !self.replica.has_totals(log)) {
+            self.assume_large_ledger();
         }
         let (directory, limits) = (self.replica.get_directory(), self.compute_valley_limits());
         // Any other valley needs the quorum sets in statements to judge a certificate.

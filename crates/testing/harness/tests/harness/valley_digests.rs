@@ -4,10 +4,13 @@ use std::ops::Range;
 
 use cowbridge_fba::{EchoRule, PlanId, QuorumSet};
 use cowbridge_harness::{Branch, Founding, Machine, ScriptedPhone, run_contact};
+use cowbridge_node::ValleyState;
 use cowbridge_phone::{Phone, PlugIn};
 use cowbridge_protocol::{ChargerId, ChargerInfo, DriverId, Proof, SegmentWriter};
 use cowbridge_storage::{Disk, MemoryDisk};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
+
+use crate::disks::sign_filler_records_from;
 
 const VALLEY_SIZE: u32 = 45;
 /// Of every valley.
@@ -217,4 +220,29 @@ fn bytes_of_an_empty_contact_do_not_grow_with_the_convictions() {
         byte_count <= MAX_EMPTY_CONTACT_BYTES,
         "an empty contact does not list the convicted chargers: byte_count={byte_count}"
     );
+}
+
+#[test]
+fn restart_keeps_the_distant_valleys_of_a_roster_without_history() {
+    const CHARGER_COUNT: u32 = 60 * VALLEY_SIZE;
+    let (mut network, log) = (create_converged_network(CHARGER_COUNT), ChargerId(CHARGER_COUNT - 1));
+    let describe_log = |network: &Network| {
+        let replica = network.machines[1].get_node().get_replica();
+        (replica.get_log_state(log), replica.has_totals(log), replica.get_final_length(log))
+    };
+    assert_eq!(describe_log(&network), (ValleyState::Followed, true, 1));
+    network.machines[1].charger.get_node_mut().assume_large_ledger();
+    // The records fill the journal, so the charger writes a snapshot.
+    let node = network.machines[1].charger.get_node_mut();
+    for first_number in (0..80).step_by(10) {
+        node.receive_records(sign_filler_records_from(network.founding, first_number), 0).unwrap();
+        node.commit(network.time).unwrap();
+        while node.run_conversion_step() {}
+        while node.run_compaction_step(usize::MAX, network.time).unwrap() {}
+    }
+    for seed in 0..2 {
+        assert_eq!(describe_log(&network), (ValleyState::Certified, false, 1), "seed={seed}");
+        network.machines[1].restart(seed);
+        network.run_tours(2, DEFAULT_WINDOW_BYTES);
+    }
 }
