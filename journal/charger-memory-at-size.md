@@ -29,6 +29,8 @@ The heap after the first step had 114 MB: the nearest 1,800 logs 39, records 16,
 | A statement above 112 KiB | A random range of its sections | More scopes change every summary. The planner's validators cover far fewer logs |
 | A request for secondary statements | It covers only the nearest logs | Covering all lets any phone make a charger apply 18,000 logs |
 | A log without totals | Its prefix advances; balances and transfers read as in a certified log without entries; a replay restores the totals on demand | A prefix that stays behind: archiving, pruning and the audit all read it |
+| A transfer from a distant log into a followed one | Its amount is read from the source's entry, and summed per account and source. A row lists that sum as an early transfer | Leaving it unresolved: the list grew without bound, and a debt that it had repaid counted against the driver for good. Counting it outright: the source's empty row still shows that credit |
+| The ledger's size after a restart | A stored log without totals shows that it was large | The roster's sessions alone: without a history, every restart replayed all distant logs |
 | The block at a distant log's tip | In memory with its first hash, 470 bytes on average | In the archive: every arrival would write it again |
 | The certificate guard | A second register of changes, merged by maximum | An append-only file writes less, but a flipped bit in it is a rollback. A register per range of logs needs a sync each |
 | An advance on an evicted account | Its page is read at the end of a run of entries, if the debt stands. Importing 30 days with `--roaming` took 15.9 CPU s instead of 30.9 | Reading it at once |

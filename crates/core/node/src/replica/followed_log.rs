@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use cowbridge_ledger::{Chain, Dependency, LogState, OpenSession, PageReference, Rejection, Transfer, find_transfer};
-use cowbridge_protocol::{AccountRow, ChargerId, DriverId, Entry, EntryId, Operation};
+use cowbridge_protocol::{AccountRow, ChargerId, DriverId, Entry, EntryId, IncomingTransfer, Operation};
 use serde::{Deserialize, Serialize};
 
 use super::account_totals::{AccountTotals, DamagedPage, PageReader, TotalsTable, UNKNOWN_DRIVER};
@@ -40,6 +40,8 @@ struct Sums {
     transfer_ends: Vec<(ChargerId, u32)>,
     /// The transfers that an account has taken in, and whose source has not shown their amount yet.
     unresolved_transfers: Vec<(u32, EntryId)>,
+    /// By account index and source, in ascending order: the part of the inflow that has come from logs without totals.
+    distant_inflows_wh: Vec<((u32, ChargerId), u32)>,
     notices: Notices,
     /// The transfer requests in the entries before it have their notices, even beyond the decoded prefix.
     request_end: u32,
@@ -205,7 +207,12 @@ impl Sums {
     /// [`FollowedLog::describe_account`] gives the same row without it.
     fn resolve_credit(&mut self, log: ChargerId, replica: &Replica) {
         for (account, source) in std::mem::take(&mut self.unresolved_transfers) {
-            match replica.read_counted_transfer_wh(source) {
+            let distant_wh = replica.read_distant_transfer_wh(source);
+            if let Some(amount_wh) = distant_wh {
+                let total_wh = find_or_insert(&mut self.distant_inflows_wh, (account, source.log));
+                *total_wh = total_wh.saturating_add(amount_wh);
+            }
+            match distant_wh.or_else(|| replica.read_counted_transfer_wh(source)) {
                 // A later advance may have followed the repayment, so the bound of the debt stays.
                 Some(amount_wh) => {
                     self.table.edit_account(account).add_inflow(amount_wh);
@@ -361,8 +368,14 @@ impl FollowedLog {
         let totals = sums.table.read_driver(driver, create_page_reader(replica, log))?;
         let mut totals = totals.unwrap_or(AccountTotals::new(u32::MAX, driver));
         let (index, mut lacks_transfer) = (totals.index, false);
+        let inflows =
+            sums.distant_inflows_wh.iter().filter(|&&((account, log), _)| account == index && !replica.has_totals(log));
+        let mut distant_transfers =
+            Vec::from_iter(inflows.map(|&((_, log), total_wh)| (EntryId { log, sequence: 0 }, total_wh)));
         for &(_, source) in sums.unresolved_transfers.iter().filter(|&&(account, _)| account == index) {
-            let amount_wh = replica.read_counted_transfer_wh(source);
+            let distant_wh = replica.read_distant_transfer_wh(source);
+            distant_transfers.extend(distant_wh.map(|amount_wh| (source, amount_wh)));
+            let amount_wh = distant_wh.or_else(|| replica.read_counted_transfer_wh(source));
             totals.add_inflow(amount_wh.unwrap_or(0));
             lacks_transfer |= amount_wh.is_none();
         }
@@ -370,7 +383,7 @@ impl FollowedLog {
         let min_deposited_wh = || totals.outflow_wh.saturating_sub_unsigned(max_debt_wh).max(0).cast_unsigned();
         let deposited_wh = totals.read_deposited_wh(log, replica).unwrap_or_else(min_deposited_wh);
         let balance_wh = deposited_wh.cast_signed().wrapping_sub(totals.outflow_wh);
-        let row = AccountRow {
+        let mut row = AccountRow {
             log_length: if self.has_totals() { self.decoder.get_length() } else { 0 },
             escrow_wh: balance_wh.max(0).cast_unsigned(),
             deposited_wh,
@@ -381,6 +394,12 @@ impl FollowedLog {
             has_open_session: sums.open_sessions.iter().any(|session| session.account == index),
             ..AccountRow::default()
         };
+        // The rows of their sources still contain this credit, so it is listed like that of any early transfer.
+        for (source, amount_wh) in distant_transfers {
+            row.debit_account(amount_wh);
+            row.incoming.push(IncomingTransfer { source, amount_wh, is_final: true });
+            lacks_transfer = true;
+        }
         Ok(FollowedRow { row, lacks_transfer })
     }
 

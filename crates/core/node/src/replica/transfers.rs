@@ -1,8 +1,9 @@
 //! Finds transfers in their source's log, whatever state the node holds that log in.
 
-use cowbridge_ledger::Transfer;
+use cowbridge_ledger::{Transfer, find_transfer};
 use cowbridge_protocol::{ChargerId, EntryId};
 
+use super::account_totals::UNKNOWN_DRIVER;
 use super::{Log, LogContent, Notice, NoticeKind, Notices, ValleyState};
 use crate::Replica;
 
@@ -50,6 +51,13 @@ impl Replica {
     pub(super) fn read_counted_transfer_wh(&self, source: EntryId) -> Option<u32> {
         let is_counted = source.sequence < self.limit_to_totals(source.log, self.get_processed_length(source.log));
         Some(is_counted.then(|| self.read_final_transfer(source))??.amount_wh)
+    }
+
+    /// Returns the amount of the final transfer in the entry `source` of a log without totals, whose rows never count it.
+    pub(super) fn read_distant_transfer_wh(&self, EntryId { log, sequence }: EntryId) -> Option<u32> {
+        let is_readable = !self.has_totals(log) && sequence < self.get_final_length(log);
+        let entry = is_readable.then(|| self.read_entry(log, sequence))??;
+        Some(find_transfer(&entry, |_| Some(UNKNOWN_DRIVER))?.amount_wh)
     }
 
     /// Returns whether `destination` is enrolled and has yet to take in the transfer in the entry `source`.

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use cowbridge_fba::{EchoRule, QuorumPolicy, QuorumRule, QuorumSet};
 use cowbridge_harness::{Branch, Cooperative, Founding, UniformDraft, open_empty_office, run_contact};
 use cowbridge_node::{Node, ValleyState};
-use cowbridge_phone::PlugIn;
+use cowbridge_phone::{Phone, PlugIn};
 use cowbridge_protocol::{ChargerId, ChargerInfo, Claim, DriverId, Scope, TopUpRequest};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, StatementCache, StatementPosition};
@@ -221,4 +221,23 @@ fn distant_statement_that_repeats_its_claims_travels_only_every_third_day() {
         cache.remove_repeated_claims(&mut positions);
         assert_eq!(positions, Vec::from_iter(expected_days.into_iter().map(describe_holder)), "day={day}");
     }
+}
+
+/// An open bug. Remove `should_panic` together with it.
+#[test]
+#[should_panic(expected = "the office takes certificates")]
+fn office_finalizes_by_a_certificate_without_statements() {
+    let (mut cooperative, disk, log) = (create_cooperative(&LARGE), MemoryDisk::new(), ChargerId(8));
+    certify_log(&mut cooperative, log, ENTRY_COUNT);
+    cooperative.courier = LARGE.create_phone(DriverId(99), &disk);
+    (0..4).for_each(|_| _ = cooperative.send_courier(ChargerId(0)));
+    cooperative.courier.save_relay(cooperative.time).unwrap();
+    disk.discard_file("relay-statements");
+    cooperative.courier = Phone::open(LARGE.region.clone(), Box::new(disk)).unwrap();
+    cooperative.send_courier_to_office();
+    cooperative.send_courier(RELAY);
+    assert_eq!(get_node(&cooperative, RELAY).get_replica().get_final_length(log), ENTRY_COUNT);
+    let replica = cooperative.office.get_node().get_replica();
+    assert_eq!(replica.get_held_length(log), ENTRY_COUNT);
+    assert_eq!(replica.get_final_length(log), ENTRY_COUNT, "the office takes certificates");
 }

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, derive_key};
 use cowbridge_node::ValleyState::{self, Applied, Followed};
-use cowbridge_node::{ARCHIVE_FILE, Node, RecordLookup};
+use cowbridge_node::{ARCHIVE_FILE, AccountReporter, Node, RecordLookup};
 use cowbridge_office::{AllowanceIssuer, PlanPublisher, ValidatorSets};
 use cowbridge_protocol::{
     Accusation, ChargerId, ChargerInfo, DriverId, LedgerFormat, Operation, Receipt, ReceiptTerms, SegmentWriter,
@@ -193,6 +193,41 @@ fn advance_counts_the_credit_and_the_debts_in_followed_valleys() {
 }
 
 #[test]
+fn transfer_from_a_distant_log_repays_a_debt_in_a_followed_one() {
+    // The later entries make the follower merge the amount into its totals.
+    for later_count in [0, 40] {
+        let (mut cooperative, lender) = (create_cooperative(), ChargerId(6));
+        get_follower(&mut cooperative).force_valley_state(SOURCE_VALLEY, Some(ValleyState::Certified));
+        get_follower(&mut cooperative).set_max_near_log_count(0);
+        let caps_wh = BTreeMap::from_iter(ChargerId::range(0..7).map(|charger| (charger, 90_000)));
+        AllowanceIssuer::new(&mut cooperative.office).sign_allowances(&caps_wh, 20_000, 0).unwrap();
+        cooperative.send_courier_to_office();
+        let chargers = Vec::from_iter(ChargerId::range(0..7).filter(|&charger| charger != SOURCE));
+        cooperative.gossip_among(&chargers);
+        assert_eq!(cooperative.buy_energy(DRIVER, lender, OPENING_WH + 15_000).unwrap().terms.advanced_wh, 15_000);
+        let mut branch = Branch::new(&FOUNDING, SOURCE);
+        branch.append_transfer(DRIVER, lender, 30_000);
+        cooperative.machines[0].charger.get_node_mut().receive_segments(&branch.encode()).unwrap();
+        cooperative.certify_among(&chargers);
+        assert_eq!(cooperative.buy_energy(DRIVER, lender, 100).unwrap().terms.advanced_wh, 0);
+        let state = cooperative.machines[lender].get_node().get_own_state().unwrap();
+        assert!(state.has_passed_transfer(SOURCE, 0) && state.get_advances().get_debt_wh(DRIVER) == 0);
+        for _ in 0..later_count {
+            cooperative.time += 3_600;
+            cooperative.buy_energy(DriverId(1), lender, 100).unwrap();
+        }
+        cooperative.certify_among(&chargers);
+        let replica = get_follower(&mut cooperative).get_replica();
+        assert_eq!((replica.has_totals(SOURCE), replica.get_log_state(lender)), (false, Followed));
+        if later_count > 0 {
+            assert_eq!(AccountReporter::new(replica).list_logs_with_debt(DRIVER).next(), None);
+        }
+        let receipt = cooperative.buy_energy(DRIVER, FOLLOWER, 2 * OPENING_WH).unwrap();
+        assert_eq!(receipt.terms.advanced_wh, 20_000, "later_count={later_count}");
+    }
+}
+
+#[test]
 fn receipt_of_a_followed_log_becomes_final_and_a_false_one_convicts_before_that() {
     let mut cooperative = create_cooperative();
     let receipt = cooperative.buy_energy(DRIVER, SOURCE, 1_000).unwrap();
@@ -366,4 +401,23 @@ fn charger_with_few_visits_that_keeps_lagging_applies_only_its_own_valley() {
         assert!(state == Applied || day > 4, "day={day}");
     }
     assert_eq!(list_states(get_follower(&mut cooperative)), [Followed, Applied, Followed, Followed]);
+}
+
+/// An open bug. Remove `should_panic` together with it.
+#[test]
+#[should_panic(expected = "an owner's validator covers every valley")]
+fn owner_who_requires_a_further_validator_finalizes_valleys_beyond_its_nearest_logs() {
+    let final_lengths = [usize::MAX, 0].map(|max_near_log_count| {
+        let (mut cooperative, validator) = (Cooperative::new(&FOUNDING), ChargerId(6));
+        let inner_sets = vec![QuorumSet::new_flat(3, VALIDATORS)];
+        cooperative.machines[FOLLOWER].policy =
+            QuorumSet { threshold: 2, validators: vec![validator], inner_sets }.into();
+        cooperative.machines[FOLLOWER].restart(0);
+        cooperative.machines[validator].charger.get_node_mut().set_max_near_log_count(max_near_log_count);
+        cooperative.buy_energy(DRIVER, SOURCE, 1_000).unwrap();
+        (0..3).for_each(|_| cooperative.run_round(&Vec::from_iter(ChargerId::range(0..7))));
+        get_follower(&mut cooperative).get_replica().get_final_length(SOURCE)
+    });
+    assert!(final_lengths[0] > 0, "the control is not final");
+    assert_eq!(final_lengths[1], final_lengths[0], "an owner's validator covers every valley");
 }
