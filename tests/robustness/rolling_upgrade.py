@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import promise_checks as checks
-from deployment import Deployment
+from deployment import ANY_PORT, Deployment
 from history import CHARGERS, FORKED_CHARGER, OFFICE, History, Purchase
 from load_run import DRIVER_COUNT, STEPS_PER_FAULT, LoadRun
 from phone_client import Phone
@@ -31,11 +31,18 @@ MAX_ACTIVATION_ATTEMPT_COUNT = 50
 class MixedDeployment(Deployment):
     """Each party runs the old executable until it is in `upgraded`."""
 
-    def __init__(self, old_executable: str, new_executable: str, directory: Path) -> None:
+    def __init__(self, old_executable: str, new_executable: str, directory: Path, idle_charger_count: int) -> None:
         super().__init__(new_executable, directory)
         self.old_executable = old_executable
+        self.idle_charger_count = idle_charger_count
         self.upgraded: set[str] = set()
         self.sale_counts: Counter[str] = Counter()
+
+    def start_servers(self) -> None:
+        super().start_servers()
+        for name in [f"I{index}" for index in range(self.idle_charger_count)]:
+            options = ["--valley=Idle", f"--output-directory={name}", f"--listen={ANY_PORT}", "--only-office"]
+            self.require_command("office", "enroll-charger", name, *options)
 
     def select_executable(self, arguments: Sequence[str]) -> str:
         match = re.search(r"--(?:config|directory)=(\w+)", " ".join(arguments))
@@ -106,7 +113,8 @@ class RollingUpgrade(LoadRun):
         self.activate_format()
         self.wait_for_steps(4 * STEPS_PER_FAULT)
         # The planner needs a week of sessions.
-        (self.deployment.directory / "plan.json").write_text(json.dumps(PLAN))
+        plan = PLAN | ({"Idle": PLAN["Upper"]} if self.mixed_deployment.idle_charger_count else {})
+        (self.deployment.directory / "plan.json").write_text(json.dumps(plan))
         print(self.deployment.require_command("office", "validators", "publish", "--slices=plan.json"), end="")
         self.wait_for_steps(8 * STEPS_PER_FAULT)
 
@@ -123,11 +131,14 @@ class RollingUpgrade(LoadRun):
         self.mixed_deployment.upgraded.add(name)
 
     def activate_format(self) -> None:
+        idle_count = self.mixed_deployment.idle_charger_count
         for _ in range(MAX_ACTIVATION_ATTEMPT_COUNT):
-            if not any(row["is_blocking_activation"] for row in self.deployment.run_office("fleet")["chargers"]):
+            rows = self.deployment.run_office("fleet")["chargers"]
+            if sum(row["is_blocking_activation"] for row in rows) == idle_count:
                 break
             self.wait_for_steps(STEPS_PER_FAULT)
-        print(self.deployment.require_command("office", "activate-format"), end="")
+        options = ["--force"] if idle_count else []
+        print(self.deployment.require_command("office", "activate-format", *options), end="")
 
     def record_final_state(self) -> None:
         """No charger forks here, so the checks cover all of them."""
@@ -153,13 +164,14 @@ def main() -> int:
     parser.add_argument("old_executable", type=Path)
     parser.add_argument("new_executable", type=Path)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--idle-chargers", type=int, default=0, help="that never run; 27 make the contacts use digests")
     parser.add_argument("--output-directory", type=Path, help="a new directory with a short path, for disks and logs")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = (options.output_directory or Path(temporary_directory, "run")).absolute()
         directory.mkdir()
         old_executable, new_executable = options.old_executable.resolve(), options.new_executable.resolve()
-        deployment = MixedDeployment(str(old_executable), str(new_executable), directory)
+        deployment = MixedDeployment(str(old_executable), str(new_executable), directory, options.idle_chargers)
         RollingUpgrade(deployment, options.seed).execute_phases()
     history = deployment.history
     all_checks = {*checks.CHECKS, check_every_sale_succeeds, check_everything_is_final}

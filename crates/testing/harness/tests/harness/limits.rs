@@ -76,16 +76,19 @@ fn enrolment_skips_the_index_of_the_reserve() {
 
 #[test]
 fn chargers_with_indexes_above_the_reserve_finalize_a_sale() {
-    const ROW_COUNT: u32 = 18_000;
-    let (validators, driver) = (ChargerId::range(ROW_COUNT - 4..ROW_COUNT), DriverId(0));
-    let founding = Founding::from_chargers_with_openings(describe_roster(ROW_COUNT as usize), validators.clone());
+    [18_000, 65_610].into_iter().for_each(finalize_sale_in_last_rows);
+}
+
+fn finalize_sale_in_last_rows(row_count: u32) {
+    let (validators, driver) = (ChargerId::range(row_count - 4..row_count), DriverId(0));
+    let founding = Founding::from_chargers_with_openings(describe_roster(row_count as usize), validators.clone());
     let directory = founding.get_directory();
     assert_eq!((directory.get_charger(RESERVE), directory.get_valleys().find_valley(RESERVE)), (None, None));
-    assert_eq!(directory.list_chargers().count(), ROW_COUNT as usize - 1);
+    assert_eq!(directory.list_chargers().count(), row_count as usize - 1);
 
     let mut policy = QuorumPolicy::from(QuorumSet::new_flat(3, ChargerId::range(0..4)));
     let own_rule = QuorumRule::new(QuorumSet::new_flat(3, validators.clone()));
-    policy.valley_rules.insert(format!("valley-{}", (ROW_COUNT - 4) / 45), own_rule);
+    policy.valley_rules.insert(format!("valley-{}", (row_count - 4) / 45), own_rule);
     let provision = |id| Machine::provision(&founding.network, &founding.derive_identity(id), policy.clone());
     let (mut machines, mut phone) =
         (Vec::from_iter(validators.clone().map(provision)), founding.create_phone(driver, &MemoryDisk::new()));
@@ -94,7 +97,7 @@ fn chargers_with_indexes_above_the_reserve_finalize_a_sale() {
         complete_contact(&mut phone, &mut machines[index].charger, time * 3_600, 0);
     }
     for machine in &machines {
-        assert_eq!(machine.get_node().get_replica().get_final_length(ChargerId(ROW_COUNT - 4)), 1);
+        assert_eq!(machine.get_node().get_replica().get_final_length(ChargerId(row_count - 4)), 1);
     }
 }
 

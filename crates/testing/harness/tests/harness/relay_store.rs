@@ -1,9 +1,10 @@
 //! The relay cache on the phone's disk.
 
-use cowbridge_harness::Cooperative;
+use cowbridge_harness::{Branch, Cooperative, Founding};
+use cowbridge_office::ChargerLifecycle;
 use cowbridge_phone::Phone;
-use cowbridge_protocol::{ChargerId, DriverId};
-use cowbridge_storage::{Disk, MemoryDisk};
+use cowbridge_protocol::{ChargerId, DriverId, Proof};
+use cowbridge_storage::{Disk, FaultKind, FaultPlan, FaultTiming, MemoryDisk};
 
 const LOG_0_FILE: &str = "relay-segments-0";
 
@@ -86,4 +87,60 @@ fn a_phone_that_restarts_after_every_contact_finalizes_entries_with_bounded_file
     assert!(!sizes.is_sorted() && sizes.iter().all(|&size| size < 40_000), "{sizes:?}");
     let status = cooperative.machines[3].get_node().get_status();
     assert_eq!(status.final_entry_count, count_held_entries(&cooperative, 0));
+}
+
+/// Lets the courier fetch a sale, a new enrolment and a proof against `accused`. Returns the enrolled charger.
+fn fetch_public_updates(cooperative: &mut Cooperative, accused: ChargerId) -> ChargerId {
+    let info = Founding::describe_charger(ChargerId(100 + accused.0));
+    let (enrolled, _) = ChargerLifecycle::new(&mut cooperative.office).enroll_charger(info, cooperative.time).unwrap();
+    let [first, second] = [0, 1].map(|variant| {
+        let mut branch = Branch::new(cooperative.founding, accused);
+        branch.append_filler(1, variant);
+        branch
+    });
+    let proof = Proof::from_segments(first.get_tip_at(1), second.get_tip_at(1)).unwrap();
+    cooperative.machines[0].charger.get_node_mut().receive_proof(accused, &proof).unwrap();
+    cooperative.buy_energy(DriverId(0), ChargerId(0), 100).unwrap();
+    cooperative.send_courier_to_office();
+    assert!(cooperative.send_courier(ChargerId(0)).outcome.is_synced);
+    enrolled
+}
+
+/// Returns whether the courier knows `enrolled`, and whether it carries a proof against `accused` to charger 1.
+fn check_public_updates(cooperative: &mut Cooperative, enrolled: ChargerId, accused: ChargerId) -> [bool; 2] {
+    let is_enrolled = cooperative.courier.get_directory().get_charger(enrolled).is_some();
+    assert!(cooperative.send_courier(ChargerId(1)).outcome.is_synced);
+    [is_enrolled, cooperative.machines[1].get_node().get_evidence().contains_key(&accused)]
+}
+
+#[test]
+fn a_failure_at_any_write_of_a_save_loses_no_earlier_save_and_hides_no_later_one() {
+    for (timing, loses_power) in FaultTiming::ALL.into_iter().flat_map(|timing| [(timing, false), (timing, true)]) {
+        for success_count in 0.. {
+            let (mut cooperative, plan, accused) = (Cooperative::default(), FaultPlan::new(), [2, 3].map(ChargerId));
+            let (disk, case) = (install_courier(&mut cooperative), (timing, loses_power, success_count));
+            let first = fetch_public_updates(&mut cooperative, accused[0]);
+            cooperative.courier.save_relay(cooperative.time).unwrap();
+            let second = fetch_public_updates(&mut cooperative, accused[1]);
+            disk.set_fault_plan(&plan);
+            plan.fail_after(success_count, timing, FaultKind::SyncFailed);
+            if cooperative.courier.save_relay(cooperative.time).is_ok() {
+                assert!(!plan.has_fired() && success_count > 8, "case={case:?}");
+                break;
+            }
+            plan.clear();
+            if loses_power {
+                disk.lose_unsynced(success_count);
+                restart_courier(&mut cooperative, &disk);
+                assert_eq!(check_public_updates(&mut cooperative, first, accused[0]), [true; 2], "case={case:?}");
+                cooperative.send_courier(ChargerId(0));
+            }
+            cooperative.courier.save_relay(cooperative.time).unwrap();
+            restart_courier(&mut cooperative, &disk);
+            assert_eq!(check_public_updates(&mut cooperative, second, accused[1]), [true; 2], "case={case:?}");
+            let lengths =
+                [0, 1].map(|id| cooperative.machines[id].get_node().get_replica().get_held_length(ChargerId(0)));
+            assert_eq!(lengths[0], lengths[1], "case={case:?}");
+        }
+    }
 }

@@ -93,8 +93,11 @@ impl Invariants {
                 claim.length
             );
         } else {
+            // A start from a snapshot discards the earlier hashes. `check_agreement` compares the later ones.
             anyhow::ensure!(
-                replica.get_hash(log, reported.0) == Some(reported.1),
+                replica
+                    .get_hash(log, reported.0)
+                    .map_or(reported.0 < replica.get_start_length(log), |it| it == reported.1),
                 "a final entry of log={log} changed"
             );
             *reported = (claim.length, claim.hash);

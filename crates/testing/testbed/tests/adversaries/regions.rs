@@ -44,10 +44,14 @@ fn partition_chargers(scenario: &mut Scenario, times: Range<i64>, rng: &mut ChaC
     });
 }
 
+pub fn draw_regional_replay(seed: u64) -> Replay {
+    draw_regional_plans(draw_replay(seed))
+}
+
 /// Half of the seeds start with one backbone. Three quarters change the plan, up to three times, while sales go on, and
 /// half of those do so in a partition.
-pub fn draw_regional_replay(seed: u64) -> Replay {
-    let (replay, rng) = (draw_replay(seed), &mut ChaCha8Rng::seed_from_u64(seed));
+pub fn draw_regional_plans(replay: Replay) -> Replay {
+    let rng = &mut ChaCha8Rng::seed_from_u64(replay.seed);
     let (scenario, survivors) = (&replay.scenario, replay.scenario.list_surviving_honest_chargers());
     let mut plan = QuorumPlan::from(vec![draw_set(scenario, rng); scenario.chargers.len()]);
     if rng.random() {

@@ -8,7 +8,7 @@ use anyhow::Context;
 use cowbridge_audit::{Metrics, RunRecord, Status, check_record};
 use cowbridge_charger::Tuning;
 use cowbridge_node::Node;
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, Directory, Roster};
 use cowbridge_scenario::Scenario;
 use cowbridge_slices::{FaultImpact, QuorumPlan, TrafficHistory};
 use cowbridge_sync::ContactError;
@@ -44,7 +44,7 @@ pub struct Replay {
     /// A charger that runs as [`Twins`] instead of its tampered firmware.
     pub twin_charger: Option<ChargerId>,
     pub tuning: Tuning,
-    /// Called before each contact of an honest charger.
+    /// Called before each contact of an honest charger. Those then share no cache, so distant logs drop their hashes.
     pub adjust_node: Option<NodeAdjuster>,
 }
 
@@ -94,6 +94,12 @@ impl Firmware for InspectedFirmware {
     fn report_metrics(&self, metrics: &mut Metrics) {
         self.firmware.report_metrics(metrics);
     }
+}
+
+fn remove_shared_cache(shared: &Directory) -> Directory {
+    let mut directory = Directory::new(Roster::clone(shared.get_roster()));
+    shared.list_public_records().for_each(|record| _ = directory.apply_record(record));
+    directory
 }
 
 impl Replay {
@@ -156,12 +162,15 @@ impl Replay {
             if self.twin_charger == Some(charger) {
                 return Ok(Box::new(Twins::open(world, charger, policy)?));
             }
-            let world = &World { tuning: self.tuning, ..world.clone() };
+            let world = &mut World { tuning: self.tuning, ..world.clone() };
             if self.scenario.is_tampered(charger) {
                 return open_firmware(world, (charger, policy), faults, disks);
             }
+            if self.adjust_node.is_some() {
+                world.network.directory = remove_shared_cache(&world.network.directory);
+            }
             let (firmware, adjust_node) =
-                (HonestFirmware::open(world, policy, disks.0, disks.1)?, self.adjust_node.clone());
+                (HonestFirmware::open(&*world, policy, disks.0, disks.1)?, self.adjust_node.clone());
             inspect(charger, 0, firmware.get_node());
             Ok(Box::new(InspectedFirmware { firmware, adjust_node, charger, time: 0, inspect: inspect.clone() }))
         };

@@ -90,7 +90,12 @@ fn add_delivery_stops(scenario: &mut Scenario, options: &GeneratorOptions, deadl
 /// The remainders of the seed select diverse quorum sets, twins in place of the first tampered charger, a fork, a
 /// rescue allowance and tight windows.
 pub fn draw_replay(seed: u64) -> Replay {
-    let options = GeneratorOptions::draw_from_seed(seed);
+    draw_replay_from(GeneratorOptions::draw_from_seed(seed))
+}
+
+/// Like [`draw_replay`], with the sizes and the faults of `options`.
+pub fn draw_replay_from(options: GeneratorOptions) -> Replay {
+    let seed = options.seed;
     let mut scenario = match seed % 5 {
         0 | 1 => draw_forked_scenario(options.clone()),
         _ => generate_scenario(&options).expect("drawn options are valid"),
