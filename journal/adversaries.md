@@ -224,11 +224,11 @@ The older swarms have at most 28 chargers, so they exchange no digests, and they
 | --- | --- | --- | --- |
 | `certified_valleys` with liars | 41000..41400 | | 8 failed. Four were an [echo that barred a snapshot](snapshots-and-pruning.md). Two were a gap in the swarm's own checks, and one needed entries that the swarm withheld. One did not recur once the swarm had changed: a replay of an own log returned false, probably while it waited for a distant source's totals |
 | The same, after the fix | 41100..41500 | 1,077 visits with a liar's certificate ahead of its entries, 470 of them with the losing branch | All pass |
-| `certified_liars` with 33 to 36 chargers | 41000..41200 | | 11 failed. Nine had windows of 8 kB and did not converge in the drain; they pass with 24 kB, which the swarm now has. 41027 and 41154 are open |
+| `certified_liars` with 33 to 36 chargers | 41000..41200 | | 11 failed. Nine had windows of 8 kB and did not converge in the drain; they pass with 24 kB, which the swarm now has. See below for 41027 and 41154 |
 | The same | 42000..42120 | Per seed about 220 contacts with a distant liar, and 40 with a convicted one | 42078 fails, with the same finding as those two |
 
-**Open.** In 41027 and 41154 a charger loses power in its last contact. The journal's replay leaves a final entry unapplied, because it cites a distant log whose totals only the next commit restores.
-No contact follows, so `equal_ledgers` fails. The final length does not fall.
+In those three, the simulator's last restart left a final entry unapplied. It cited a distant log whose totals had been restored after the last snapshot, and only a commit restored them again.
+Opening a node now does. My first guess, a power cut in the last contact, was wrong: a further contact changed nothing.
 
 The second swarm has no owner's sets, because a validator that only an owner names covers no distant valley. That is a [known issue](../docs/known-issues.md#large-rosters).
 The check of irreversibility accepts a missing hash below a log's start, since a snapshot discards those. A different hash still fails it.

@@ -127,6 +127,10 @@ impl Node {
         };
         node.select_valley_states(None);
         node.begin_round().run_voting_rules();
+        // The journal's entries may cite distant logs, whose totals were restored after the last snapshot.
+        while node.replica.restore_needed_totals() {
+            node.begin_round().run_voting_rules();
+        }
         node.replica.mark_all_dirty();
         node.gossip.resume_own_log(&node.replica);
         Ok(node)

@@ -133,6 +133,16 @@ impl Replica {
         self.take_needed_logs().into_iter().for_each(|id| self.schedule_conversion(id));
     }
 
+    /// Restores at once the totals that have been requested since the last call. Returns whether there was a request.
+    pub(crate) fn restore_needed_totals(&mut self) -> bool {
+        let logs = self.take_needed_logs();
+        for &id in &logs {
+            while !self.has_totals(id) && matches!(self.convert_log(id), Conversion::Incomplete) {}
+            self.schedule_conversion(id);
+        }
+        !logs.is_empty()
+    }
+
     /// See [`Node::run_conversion_step`](crate::Node::run_conversion_step).
     pub(crate) fn run_conversion_step(&mut self) -> bool {
         let Some(id) = self.valley_states.queue.pop_front() else { return false };

@@ -108,3 +108,9 @@ fn promises_hold_with_digests_while_valleys_with_liars_are_distant() {
     println!("contacts with a distant liar, and with a convicted one: {counts:?}");
     assert!(seeds.len() < 8 || counts.iter().all(|&count| count >= 20 * seeds.len()), "{counts:?}");
 }
+
+/// In each, the journal of a restarted charger has an entry that takes in a transfer from a distant log.
+#[test]
+fn restart_applies_the_entries_that_cite_a_distant_log() {
+    check_seeds(&[41_027, 41_154, 42_078], draw_distant_replay);
+}
