@@ -60,7 +60,7 @@ def test_viewer_can_change_nothing(cooperative: Cooperative, page: Page) -> None
     expect(page.locator("main .button")).to_have_count(0)
     records = list_audit_records(cooperative)
     fields: Any = {"member": "M3", "name": "New"}
-    for path in set(OPERATION_PATHS) - {"statements/export", "staff/change-password"}:
+    for path in set(OPERATION_PATHS) - {"statements/export", "statements/host-file", "staff/change-password"}:
         assert page.request.post(console.url + path, multipart=fields).status == 403, path
     assert list_audit_records(cooperative) == records
 

@@ -1,5 +1,6 @@
 //! One module per subcommand.
 
+mod audit;
 mod charger;
 #[cfg(feature = "testbed")]
 mod check;
@@ -39,6 +40,8 @@ pub enum Command {
     Charger(charger::Arguments),
     /// Hold a driver's wallet, pay, and carry updates between chargers
     Phone(phone::Arguments),
+    /// Recompute hosts' payouts from signed entries, and compare them with the office's figures. Exits with 1 if they differ
+    Audit(audit::Arguments),
     /// Export, explain and verify evidence against a charger
     #[command(subcommand)]
     Proof(proof::Command),
@@ -85,6 +88,7 @@ pub fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Cluster(arguments) => cluster::run_command(*arguments),
         #[cfg(feature = "testbed")]
         Command::Demo(arguments) => demo::run_command(arguments),
+        Command::Audit(arguments) => audit::run_command(arguments),
         Command::Proof(command) => proof::run_command(command),
         Command::Release(command) => release::run_command(command),
         Command::Slices(command) => slices::run_command(command),

@@ -32,7 +32,7 @@ impl Action {
     fn needs_shell(&self) -> bool {
         use Action::{BackUp, ExportCdrs, ExportJournal, ExportStatements, GetPassphrase, SetMirror};
         matches!(self, BackUp(_) | GetPassphrase(_) | SetMirror(_))
-            || matches!(self, ExportCdrs(_) | ExportJournal(_) | ExportStatements(_))
+            || matches!(self, ExportCdrs(_) | ExportJournal(_) | ExportStatements(_) | Self::ExportHostFile(_))
             || matches!(self, Self::PublishPlan(plan) if plan.history.is_some() || plan.slices.is_some())
             || matches!(self, Self::PlanAllowances(request) if request.history.is_some())
     }

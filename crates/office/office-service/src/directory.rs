@@ -5,10 +5,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, ensure};
-use cowbridge_node::{Disks, load_identity};
+use cowbridge_fba::QuorumPolicy;
+use cowbridge_node::{Disks, Network, Node, SNAPSHOT_FILE, load_identity};
 use cowbridge_office::{LogStarter, Office, ValidatorPlanner};
 use cowbridge_protocol::{ChargerId, PublicKey, SecretKey};
-use cowbridge_runtime::{FileFormat, GenesisFile, PortableFile, QuorumConfig, read_toml};
+use cowbridge_runtime::{FileFormat, GenesisFile, PortableFile, QuorumConfig, read_toml, repeat_if_replaced};
 use cowbridge_storage::FileDisk;
 use cowbridge_treasury::{ProgressTracker, RestoreHold, Treasury};
 use serde::{Deserialize, Serialize};
@@ -48,9 +49,7 @@ impl OfficeDirectory {
     /// Opens the office, and locks its directories until it is dropped.
     pub fn open_office(&self, time: i64) -> anyhow::Result<Office> {
         let secure = self.lock_secure_directory()?;
-        let network = GenesisFile::read(&self.path.join(GENESIS_FILE))?.unseal_network(&load_identity(&secure)?)?;
-        let config_path = self.path.join(CONFIG_FILE);
-        let policy = self.read_config()?.resolve_policy(&network.directory, &config_path)?;
+        let (network, policy) = self.load_network(&secure)?;
         let disks =
             Disks { data: Box::new(FileDisk::open(&self.path.join(DATA_DIRECTORY))?), secure: Box::new(secure) };
         let mut office = Office::open(network, policy.clone(), disks, time)?;
@@ -58,6 +57,25 @@ impl OfficeDirectory {
         let installation = self.read_installation(&office)?;
         ValidatorPlanner::new(&mut office).set_installation(installation);
         Ok(office)
+    }
+
+    fn load_network(&self, secure: &FileDisk) -> anyhow::Result<(Network, QuorumPolicy)> {
+        let network = GenesisFile::read(&self.path.join(GENESIS_FILE))?.unseal_network(&load_identity(secure)?)?;
+        let policy = self.read_config()?.resolve_policy(&network.directory, &self.path.join(CONFIG_FILE))?;
+        Ok((network, policy))
+    }
+
+    /// Opens the office's durable ledger for reading. It takes no lock and writes nothing.
+    pub(crate) fn inspect_node(&self) -> anyhow::Result<Node> {
+        self.require_office()?;
+        let data_path = self.path.join(DATA_DIRECTORY);
+        // A running office empties its journal after each snapshot.
+        repeat_if_replaced(&data_path.join(SNAPSHOT_FILE), || {
+            let secure = FileDisk::open_read_only(&self.path.join(SECURE_DIRECTORY))?;
+            let (network, policy) = self.load_network(&secure)?;
+            let disks = Disks { data: Box::new(FileDisk::open_read_only(&data_path)?), secure: Box::new(secure) };
+            Ok(Node::open(network, policy, disks)?)
+        })
     }
 
     /// Precedes every access to the database, because opening one writes to it. No backup or mirror passes.

@@ -52,6 +52,7 @@ mod mirror_alarm;
 mod mirror_ledger;
 pub mod money;
 pub mod outages;
+pub mod payout_audit;
 pub mod phones;
 mod planning;
 pub mod prices;

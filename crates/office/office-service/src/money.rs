@@ -4,8 +4,8 @@ use anyhow::ensure;
 use cowbridge_protocol::MAX_AMOUNT_WH;
 use cowbridge_treasury::banking::Decisions;
 use cowbridge_treasury::{
-    Correction, HostStatements, MakeGoodOutcome, Organization, Payments, Payouts, Periods, Reconciliation, Reversal,
-    Tenures,
+    Correction, HostStatements, MakeGoodOutcome, Organization, Payments, Payouts, PeriodCloses, Periods,
+    Reconciliation, Reversal, Tenures,
 };
 use serde::{Deserialize, Serialize};
 
@@ -214,7 +214,12 @@ impl Command for ClosePeriod {
         if !context.is_dry_run {
             context.run_on_treasury(|treasury, progress| Periods::new(treasury).require_intact_rows(progress))?;
         }
-        let Bookkeeper { treasury, progress, .. } = &*context.books;
-        Ok(Periods::new(treasury).close_period(self.allows_stale_ledger, progress, context.time)?)
+        let Bookkeeper { office, treasury, progress, .. } = &*context.books;
+        let books = Periods::new(treasury).close_period(self.allows_stale_ledger, progress, context.time)?;
+        if !context.is_dry_run {
+            progress.set_progress("signing the close", 0, 1);
+            PeriodCloses::new(treasury).sign_close(office.get_node(), period, context.time)?;
+        }
+        Ok(books)
     }
 }

@@ -276,6 +276,9 @@ define_actions! {
     Command outages::DeclareOutage,
     Command outages::ListOutages,
 
+    Query payout_audit::ExportHostFile,
+    Query payout_audit::GetHostFile,
+
     Command phones::AddPhone,
     Command phones::ChangePhone,
     Query phones::FindSharedAccount,

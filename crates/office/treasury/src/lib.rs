@@ -32,6 +32,7 @@ pub use accounting::payments::{
     Correction, MakeGoodRow, NewPayment, Payment, Payments, compute_energy_wh, compute_match_key, localize_date,
 };
 pub use accounting::payouts::{Payable, PayableKind, Payout, Payouts, describe_awaited_recall};
+pub use accounting::period_closes::PeriodCloses;
 pub use accounting::periods::Periods;
 pub use accounting::positions::Positions;
 pub use accounting::projection::Projections;
@@ -79,6 +80,7 @@ pub use recovery::returned_grants::ReturnedGrants;
 pub use recovery::status::RestoreStatus;
 pub use reports::account_lines::AccountLine;
 use reports::audit::Auditor;
+pub use reports::audited_books::AuditedBooks;
 pub use reports::cdr::{CdrExporter, CdrOperator, CdrSummary};
 pub use reports::member_account::{AccountRevision, MemberAccount, MemberAccounts};
 pub use reports::network::{ChargerRow, LagDay, NetworkReports, Standing, Status, StrandedRow};

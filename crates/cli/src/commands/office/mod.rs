@@ -5,6 +5,7 @@ mod account;
 mod alarms;
 mod allowance;
 mod allowance_plan;
+mod audit_files;
 mod backup;
 mod bank;
 mod bank_decisions;
@@ -39,9 +40,11 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::ensure;
-use cowbridge_office_service::{Actor, Call, OfficeClient, OfficeDirectory, Request};
-use cowbridge_treasury::Progress;
+use cowbridge_office_service::{Actor, Call, OfficeClient, OfficeDirectory, Request, watch_progress};
+use cowbridge_treasury::{Progress, ProgressTracker};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+pub(super) use self::output::Table;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -88,6 +91,8 @@ enum Command {
     Money(money::Command),
     #[command(flatten)]
     Report(report::Command),
+    #[command(flatten)]
+    AuditFiles(audit_files::Command),
     #[command(flatten)]
     Duties(duties::Command),
     /// List, accept or reject the sales that were not final when their charger was retired
@@ -170,6 +175,12 @@ fn show_progress(spinner: &ProgressBar, Progress { label, done_count, total_coun
     });
 }
 
+/// Shows `message`, and then the progress that `run` reports.
+pub(super) fn run_with_progress<T>(message: &'static str, run: impl FnOnce(&ProgressTracker) -> T) -> T {
+    let (spinner, tracker) = (start_spinner(message), ProgressTracker::default());
+    watch_progress(|| tracker.get_progress(), |progress| show_progress(&spinner, progress), || run(&tracker))
+}
+
 /// The daemon has its own working directory.
 fn parse_absolute_path(text: &str) -> std::io::Result<PathBuf> {
     std::path::absolute(text)
@@ -192,6 +203,7 @@ pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -
         Command::Prices(command) => prices::run_command(client, command)?,
         Command::Money(command) => money::run_command(client, command)?,
         Command::Report(command) => report::run_command(client, command)?,
+        Command::AuditFiles(command) => audit_files::run_command(client, command)?,
         Command::Duties(command) => duties::run_command(client, command)?,
         Command::LateSales(arguments) => late_sales::run_command(client, arguments)?,
         Command::Fleet(command) => fleet::run_command(client, command)?,

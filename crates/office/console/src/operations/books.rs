@@ -2,6 +2,7 @@
 
 use cowbridge_office_service::lookup::{GetBacklog, ListChargers};
 use cowbridge_office_service::money::{ClosePeriod, SetOrganization};
+use cowbridge_office_service::payout_audit::GetHostFile;
 use cowbridge_office_service::reports::ListPayouts;
 use cowbridge_treasury::{ChargerRow, Organization, Role};
 use maud::html;
@@ -107,6 +108,31 @@ fn close_period(view: &View) -> anyhow::Result<Outcome> {
     let outcome = Outcome::new(if view.is_preview { "/books" } else { "/statements" }, body);
     Ok(Outcome { facts_without_sales: Some(format!("{facts:?}")), ..outcome })
 }
+
+pub const EXPORT_HOST_FILE: Operation = Operation {
+    path: "/statements/host-file",
+    parent_path: "/statements",
+    title: "Export a host's audit file",
+    role: Role::Viewer,
+    has_preview: false,
+    render_form: |view| {
+        Ok(html! {
+            p {
+                "With this file, a host verifies their payouts of all closed periods at their own charger. It has \
+                 nothing about other hosts or about drivers."
+            }
+            (Input::new(view, "payee", "Host"))
+        })
+    },
+    run: |view| {
+        let (summary, bytes) = view.query(GetHostFile { payee: view.fields.require_text("payee")? })?;
+        let body = render_facts! {
+            "Periods" => format_number(summary.period_count as i64),
+            "Sessions" => format_number(summary.session_count as i64),
+        };
+        Ok(Outcome::new("/statements", body).with_download(format!("payouts-{}.audit", summary.period_count), bytes))
+    },
+};
 
 pub const EXPORT_STATEMENTS: Operation = Operation {
     path: "/statements/export",

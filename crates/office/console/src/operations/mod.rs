@@ -45,6 +45,7 @@ pub const OPERATIONS: &[&Operation] = &[
     &bank_files::IMPORT_BANK_FILE,
     &bank_files::SET_BANK_ACCOUNT,
     &books::CLOSE_PERIOD,
+    &books::EXPORT_HOST_FILE,
     &books::EXPORT_STATEMENTS,
     &books::SET_ORGANIZATION,
     &chargers::CANCEL_RETIREMENT,

@@ -13,7 +13,7 @@ use crate::format::{format_count, format_date, format_kwh, format_sentence, form
 use crate::forms::render_select;
 use crate::layout::{Page, render_head};
 use crate::messages::explain_message;
-use crate::operations::books::{CLOSE_PERIOD, EXPORT_STATEMENTS};
+use crate::operations::books::{CLOSE_PERIOD, EXPORT_HOST_FILE, EXPORT_STATEMENTS};
 use crate::operations::prices::{SET_PRICE, WITHDRAW_PRICE};
 use crate::operations::recovery::{CONFIRM_PAYOUTS, RECORD_LOST_TRANSFER, RESUME};
 use crate::statements::{build_language_query, render_statements};
@@ -149,6 +149,7 @@ pub fn render_statement_list(view: &View) -> anyhow::Result<Page> {
             "Print those on this page"
         }
         (EXPORT_STATEMENTS.render_button(view, &[("period", &period.to_string())]))
+        (EXPORT_HOST_FILE.render_button(view, &[]))
     };
     Ok(Page::new(format!("Statements of period {period}"), body).with_actions(actions))
 }

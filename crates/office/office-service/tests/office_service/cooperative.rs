@@ -23,7 +23,7 @@ use cowbridge_office_service::reports::{
 };
 use cowbridge_office_service::restore::{Restore, RestoreReport, restore_office};
 use cowbridge_office_service::{
-    Actor, Call, Collection, DeskTopUp, Execute, OfficeDirectory, OfficeService, ServiceError,
+    Action, Actor, Call, Collection, DeskTopUp, Execute, OfficeDirectory, OfficeService, Request, ServiceError,
 };
 use cowbridge_phone::{Phone, Region};
 use cowbridge_protocol::{ChargerId, Epoch, ReceiptTerms, SecretKey, TopUpRequest};
@@ -208,9 +208,16 @@ impl Cooperative {
         Phone::create(self.region.clone(), key, Box::new(MemoryDisk::new())).unwrap()
     }
 
+    /// Audits all payouts after each close of a period.
     pub fn try_call<C: Call>(&self, call: C) -> Result<C::Output, ServiceError> {
         self.advance_time(1);
-        self.service.as_ref().unwrap().call(Actor::Shell, call)
+        let request = Request { actor: Actor::Shell, is_dry_run: false, action: call.into() };
+        let is_close = matches!(request.action, Action::ClosePeriod(_));
+        let reply = self.service.as_ref().unwrap().execute(request)?;
+        if is_close {
+            crate::payout_audit::assert_audits_pass(self);
+        }
+        Ok(C::extract_output(reply))
     }
 
     #[track_caller]

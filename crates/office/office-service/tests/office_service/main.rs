@@ -32,6 +32,7 @@ mod lost_refunds;
 mod lost_repayments;
 mod mirrors;
 mod new_logs;
+mod payout_audit;
 mod phones;
 mod prices;
 mod random_histories;

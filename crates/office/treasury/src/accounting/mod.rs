@@ -15,6 +15,7 @@ pub(crate) mod opening;
 pub(crate) mod payment_import;
 pub(crate) mod payments;
 pub(crate) mod payouts;
+pub(crate) mod period_closes;
 pub(crate) mod periods;
 pub(crate) mod position;
 pub(crate) mod position_inputs;

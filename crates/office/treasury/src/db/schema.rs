@@ -42,6 +42,7 @@ pub(crate) const VERSION_5_FILES: &[&str] = &[
     include_str!("schema/version_5/tariffs.sql"),
     include_str!("schema/version_5/phones.sql"),
     include_str!("schema/version_5/languages.sql"),
+    include_str!("schema/version_5/period_closes.sql"),
 ];
 
 /// Triggers refuse to update or delete their rows.
@@ -55,6 +56,8 @@ pub(crate) const APPEND_ONLY_TABLES: &[&str] = &[
     "locations",
     "payment_files",
     "payouts",
+    "period_closes",
+    "period_shares",
     "periods",
     "statement_phones",
     "statements",

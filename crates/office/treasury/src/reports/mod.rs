@@ -2,6 +2,7 @@
 
 pub(crate) mod account_lines;
 pub(crate) mod audit;
+pub(crate) mod audited_books;
 pub(crate) mod cdr;
 pub(crate) mod member_account;
 pub(crate) mod network;
