@@ -129,6 +129,7 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [What the app says about sessions and credit](app-promises.md)
 - [Changing the account on a phone](phone-recovery.md)
 - [A change of key needs a recovery code](recovery-code.md)
+- [Languages](languages.md)
 
 ## Testing
 

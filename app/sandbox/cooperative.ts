@@ -4,7 +4,7 @@ import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { randomBytes, randomInt } from "node:crypto";
 import { once } from "node:events";
 import { cp, mkdtemp, readFile, rename, rm, writeFile } from "node:fs/promises";
-import { createServer } from "node:net";
+import { createServer, type Server } from "node:net";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { promisify } from "node:util";
@@ -90,6 +90,7 @@ export interface VoucherBatch {
 
 export class Cooperative {
   readonly chargerAddresses = new Map<string, string>();
+  private readonly portReservations: Server[] = [];
   officeAddress = "";
   /** What `office serve` printed at its start. */
   officeOutput = "";
@@ -155,6 +156,7 @@ export class Cooperative {
 
   async stop(): Promise<void> {
     await Promise.all([...this.processes.values()].map(stopProcess));
+    for (const reservation of this.portReservations) reservation.close();
     await rm(this.directory, { recursive: true, maxRetries: 3 });
   }
 
@@ -226,6 +228,13 @@ export class Cooperative {
 
   async stopCharger(name: string): Promise<void> {
     await stopProcess(this.processes.get(name)!);
+    const address = this.chargerAddresses.get(name);
+    if (address === undefined) return;
+    // A charger binds one port for TCP and UDP. Holding the first keeps the chargers of other tests off this address.
+    const { hostname, port } = new URL(`tcp://${address}`);
+    const reservation = createServer((socket) => socket.destroy()).listen(Number(port), hostname);
+    this.portReservations.push(reservation);
+    await once(reservation, "listening");
   }
 
   async readChargerStatus(name: string): Promise<unknown> {
