@@ -121,6 +121,7 @@ One file per design decision: the problem, every option with its numbers, and wh
 - [The mirror holds the booked ledger](ledger-in-the-mirror.md)
 - [Several phones per member](several-phones.md)
 - [The office with 400,000 members](office-at-size.md)
+- [Auditing payouts](payout-audit.md)
 
 ## The app
 
