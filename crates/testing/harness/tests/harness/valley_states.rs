@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use cowbridge_fba::QuorumSet;
-use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, derive_key};
+use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, ScriptedPhone, derive_key};
 use cowbridge_node::ValleyState::{self, Applied, Followed};
 use cowbridge_node::{ARCHIVE_FILE, AccountReporter, Node, RecordLookup};
 use cowbridge_office::{AllowanceIssuer, PlanPublisher, ValidatorSets};
@@ -13,7 +13,7 @@ use cowbridge_protocol::{
     TopUpRequest, TransferOrder,
 };
 use cowbridge_storage::{Disk, MemoryDisk};
-use cowbridge_sync::{ReceiptStatus, Refusal};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, ReceiptStatus, Refusal, StatementPosition, Summary};
 
 /// They validate all valleys, and are in `valley-0`. Each other charger has a valley of its own.
 const VALIDATORS: [ChargerId; 4] = [ChargerId(0), ChargerId(1), ChargerId(2), ChargerId(3)];
@@ -420,4 +420,21 @@ fn owner_who_requires_a_further_validator_finalizes_valleys_beyond_its_nearest_l
     });
     assert!(final_lengths[0] > 0, "the control is not final");
     assert_eq!(final_lengths[1], final_lengths[0], "an owner's validator covers every valley");
+}
+
+/// An open bug. Remove `should_panic` together with it.
+#[test]
+#[should_panic(expected = "a forged interest keeps the budget")]
+fn forged_interest_in_its_statements_leaves_a_charger_within_its_budget() {
+    let mut cooperative = create_cooperative();
+    let expected = [Followed, Applied, Followed, Followed];
+    assert_eq!(list_states(get_follower(&mut cooperative)), expected);
+    let charger = &mut cooperative.machines[FOLLOWER].charger;
+    let mut phone = ScriptedPhone::connect(&FOUNDING, charger, DEFAULT_WINDOW_BYTES, 0).unwrap();
+    let summary = Summary { statements: vec![StatementPosition::request_signer(FOLLOWER)], ..Summary::default() };
+    let summary = Message::Summary(summary.encode(Some(&Summary::default())));
+    phone.exchange(charger, &[Message::Begin { accused: Vec::new(), receipts: Vec::new() }, summary]).unwrap();
+    phone.disconnect(charger);
+    get_follower(&mut cooperative).commit(0).unwrap();
+    assert_eq!(list_states(get_follower(&mut cooperative)), expected, "a forged interest keeps the budget");
 }
