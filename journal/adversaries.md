@@ -226,7 +226,7 @@ The older swarms have at most 28 chargers, so they exchange no digests, and they
 | The same, after the fix | 41100..41500 | 1,077 visits with a liar's certificate ahead of its entries, 470 of them with the losing branch | All pass |
 | `certified_liars` with 33 to 36 chargers | 41000..41200 | | 11 failed. Nine had windows of 8 kB and did not converge in the drain; they pass with 24 kB, which the swarm now has. See below for 41027 and 41154 |
 | The same | 42000..42120 | Per seed about 220 contacts with a distant liar, and 40 with a convicted one | 42078 fails, with the same finding as those two |
-| The same, after the fix below | 43000..43100 | | 43001 fails `proofs_everywhere` for one of its two forks. The cause is not known |
+| The same, after the fix below | 43000..43100 | | 43001 fails `proofs_everywhere`: its proof arises 52 minutes before the trace ends. The liar's second branch apparently first left with a driver 5 hours earlier |
 
 In those three, the simulator's last restart left a final entry unapplied. It cited a distant log whose totals had been restored after the last snapshot, and only a commit restored them again.
 Opening a node now does. My first guess, a power cut in the last contact, was wrong: a further contact changed nothing.
