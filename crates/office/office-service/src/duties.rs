@@ -48,6 +48,9 @@ impl Procedure for RunDuties {
             {
                 report.failures.push(DutyFailure { duty: duty.name.into(), message: format!("{error:#}") });
             }
+            if matches!(duty.kind, DutyKind::Ledger(LedgerDuty::Replacements) | DutyKind::Reports) {
+                invocation.service.book_backlog();
+            }
             while invocation
                 .run_audited_step(&mut report, |context, report| Ok(run_duty_step(duty, context, &mut queue, report)))?
             {

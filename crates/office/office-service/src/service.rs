@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use cowbridge_runtime::get_unix_time;
-use cowbridge_treasury::{AuditLog, Overviews, Payments, Progress, ProgressTracker, Treasury, TreasuryError};
+use cowbridge_treasury::{
+    AuditLog, Overviews, Payments, Progress, ProgressTracker, SessionIndex, Treasury, TreasuryError,
+};
 use parking_lot::{ReentrantMutex, ReentrantMutexGuard, RwLock};
 use serde::Serialize;
 use serde_json::Value;
@@ -28,6 +30,10 @@ use crate::{
 };
 
 const READ_LOCK_TIMEOUT: Duration = Duration::from_millis(500);
+/// Booking fewer final entries delays contacts by less than 0.1 s.
+const MIN_BACKLOG_ENTRY_COUNT: u64 = 1_000;
+/// Contacts can bring a new backlog during each pass, which must not postpone the duties without bound.
+const MAX_BACKLOG_PASS_COUNT: usize = 4;
 
 /// Returns Unix seconds.
 pub type Clock = Box<dyn Fn() -> i64 + Send + Sync>;
@@ -186,10 +192,34 @@ impl OfficeService {
         self.worker.get_scheduler()
     }
 
+    /// Books a backlog of final entries while contacts go on. Call it before work that refreshes the books: that pauses
+    /// contacts, and reports any error that has ended this.
+    pub(crate) fn book_backlog(&self) {
+        for _ in 0..MAX_BACKLOG_PASS_COUNT {
+            if !matches!(self.run_backlog_pass(), Ok(true)) {
+                break;
+            }
+        }
+    }
+
+    /// Returns whether it has booked a backlog. Within [`Self::run_exclusively`] it books none.
+    fn run_backlog_pass(&self) -> Result<bool, TreasuryError> {
+        let mut books = self.lock_books();
+        let entry_count =
+            SessionIndex::new(&books.treasury).count_unbooked_entries(books.office.get_node().get_replica())?;
+        if entry_count < MIN_BACKLOG_ENTRY_COUNT || books.fixed_time.get().is_some() {
+            return Ok(false);
+        }
+        let time = self.get_time();
+        books.check_lease()?;
+        books.run_transaction(false, time, |books| books.refresh_during_contacts(time)).map(|()| true)
+    }
+
     /// Calls `run` while no other thread can change the office. All of its commands see one time, and its queries see
     /// the same ledger as its commands, so a dry run predicts the command that follows it. Only an import, which reads no
     /// ledger, lets contacts go on.
     pub fn run_exclusively<T>(&self, run: impl FnOnce() -> T) -> T {
+        self.book_backlog();
         let time = self.get_time();
         let fixed_time = scopeguard::guard(self.outer_lock.lock(), |fixed_time| {
             fixed_time.set(None);

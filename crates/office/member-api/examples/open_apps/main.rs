@@ -77,13 +77,12 @@ fn main() -> Result<()> {
         let start = Instant::now() + POLL_INTERVAL * index / app_count;
         runtime.spawn(App::new(driver, chargers, !no_revisions).run(start, connector, measurements));
     }
-    server.client.call(Actor::Shell, RunDuties)?;
-    let booking_duration = start.elapsed();
-    // Contacts would only wait for the booking.
     for index in 0..contact_count {
         let delay = Duration::from_secs(10) * index / contact_count;
         runtime.spawn(contacts::repeat_contacts(delay, chargers, connector, measurements));
     }
+    server.client.call(Actor::Shell, RunDuties)?;
+    let booking_duration = start.elapsed();
     sleep_until(end);
     sleep_until(begin_phase("steady") - POLL_INTERVAL / 2);
 

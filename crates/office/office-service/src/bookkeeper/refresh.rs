@@ -1,19 +1,52 @@
 //! Copies the office's final ledger into the database's index.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cowbridge_office::{Balances, CreditPositions, LateSales, OfficeError, Replacements};
+use cowbridge_protocol::{ChargerId, DriverId};
 use cowbridge_treasury::{
     BalanceIndex, ChargerIndex, Disputes, ForgivenDebts, LateSaleIndex, LedgerClock, MissingCredit, Payouts, Positions,
     Result, Retirements, SessionIndex, SurplusCredit, Tenures, TreasuryError,
 };
 
-use super::Bookkeeper;
+use super::{Bookkeeper, OfficeHandle};
+
+/// What runs while a refresh works on the treasury alone.
+#[derive(Clone, Copy)]
+enum ConcurrentWork {
+    Reads,
+    ReadsAndContacts,
+}
+
+impl ConcurrentWork {
+    fn lend_office<T>(self, office: &mut OfficeHandle, run: impl FnOnce() -> T) -> T {
+        match self {
+            Self::Reads => office.lend_to_reads(run),
+            Self::ReadsAndContacts => office.lend_to_contacts(run),
+        }
+    }
+}
+
+struct LedgerSurplus {
+    replaced_wh: BTreeMap<(DriverId, ChargerId), i64>,
+    excess_grants_wh: BTreeMap<DriverId, i64>,
+}
 
 impl Bookkeeper {
     /// Brings the database up to the office's final ledger. If the office is behind its rollback guard, the figures
     /// stay as they were, and the error is also stored for reports to show.
     pub fn refresh(&mut self, time: i64) -> Result<()> {
+        self.run_refresh(ConcurrentWork::Reads, time)
+    }
+
+    /// Like [`Self::refresh`], but contacts run while sessions are valued and stored. The office can therefore be ahead
+    /// of the database afterwards, so the transaction must base no decision on it.
+    pub(crate) fn refresh_during_contacts(&mut self, time: i64) -> Result<()> {
+        self.run_refresh(ConcurrentWork::ReadsAndContacts, time)
+    }
+
+    fn run_refresh(&mut self, work: ConcurrentWork, time: i64) -> Result<()> {
         let result = self.run_atomically(false, |books| {
             books.store_records(time)?;
             books.refresh_chargers(time)?;
@@ -29,13 +62,15 @@ impl Bookkeeper {
             books.refresh_balances(time)?;
             cowbridge_treasury::VoucherBooks::new(&books.treasury).book_redemptions(&books.office, time)?;
             SessionIndex::new(&books.treasury).book_late_sales(time)?;
-            books.refresh_sessions(time)?;
+            // These must describe the ledger of the balances and the sessions, which the next contact can extend.
+            let late_debts_wh = LateSales::new(&mut books.office).list_late_debts_wh();
+            let surplus = books.find_ledger_surplus();
+            books.refresh_sessions(work, time)?;
             Tenures::new(&books.treasury).mark_doubtful_estimates()?;
-            SessionIndex::new(&books.treasury)
-                .book_late_debts(LateSales::new(&mut books.office).list_late_debts_wh(), time)?;
-            books.refresh_surplus_credit()?;
+            SessionIndex::new(&books.treasury).book_late_debts(late_debts_wh, time)?;
+            surplus.map_or(Ok(()), |surplus| books.store_surplus_credit(surplus))?;
             ForgivenDebts::new(&books.treasury).book_forgiven_debts(time)?;
-            books.update_positions(time)?;
+            work.lend_office(&mut books.office, || Positions::new(&books.treasury).update_positions(time))?;
             LateSaleIndex::new(&books.treasury).delete_final_sales()?;
             books.mirror_ledger(time)?;
             BalanceIndex::new(&books.treasury).store_refresh_time(time)
@@ -92,17 +127,20 @@ impl Bookkeeper {
         BalanceIndex::new(treasury).store_stranded_credit(Replacements::new(office).list_stranded_credit()?)
     }
 
+    /// Returns `None` during a hold, when a grant or a transfer that has not come back yet looks like a surplus.
+    fn find_ledger_surplus(&self) -> Option<LedgerSurplus> {
+        let positions = CreditPositions::new(&self.office);
+        self.require_all_records().is_ok().then(|| LedgerSurplus {
+            replaced_wh: positions.list_surplus_credit(),
+            excess_grants_wh: positions.list_excess_forgiveness(),
+        })
+    }
+
     /// Follows the booking of sessions, because a debt is attributed to the driver's last ones.
-    fn refresh_surplus_credit(&mut self) -> Result<()> {
-        // During a hold, a grant or a transfer that has not come back yet looks like a surplus.
-        if self.require_all_records().is_err() {
-            return Ok(());
-        }
+    fn store_surplus_credit(&mut self, LedgerSurplus { replaced_wh, excess_grants_wh }: LedgerSurplus) -> Result<()> {
         let Self { office, treasury, .. } = self;
         let assess_forgiveness = |driver, charger| Ok(Balances::new(office).assess_forgiveness(driver, charger)?);
         let disputed = Disputes::new(treasury).list_disputed_forgiveness(assess_forgiveness)?;
-        let positions = CreditPositions::new(office);
-        let (replaced_wh, excess_grants_wh) = (positions.list_surplus_credit(), positions.list_excess_forgiveness());
         SurplusCredit::new(treasury).store_surplus_credit(replaced_wh, excess_grants_wh, disputed)
     }
 
@@ -112,7 +150,7 @@ impl Bookkeeper {
         office.lend_to_reads(|| Positions::new(treasury).update_positions(time))
     }
 
-    fn refresh_sessions(&mut self, time: i64) -> Result<()> {
+    fn refresh_sessions(&mut self, work: ConcurrentWork, time: i64) -> Result<()> {
         let Self { office, treasury, position, progress, .. } = self;
         let begin_log = |log_index: usize, log_count: usize| {
             office.run_waiting_reads();
@@ -124,6 +162,6 @@ impl Bookkeeper {
             begin_log,
             time,
         )?;
-        office.lend_to_reads(|| SessionIndex::new(treasury).store_postings(postings, time))
+        work.lend_office(office, || SessionIndex::new(treasury).store_postings(postings, time))
     }
 }

@@ -131,6 +131,13 @@ impl<'a> SessionIndex<'a> {
         Ok(self.load_cursors()?.into_iter().any(is_ahead))
     }
 
+    /// Counts the final entries of `replica` that are not in the index.
+    pub fn count_unbooked_entries(self, replica: &Replica) -> Result<u64> {
+        let cursors = self.load_cursors()?;
+        let count_entries = |log| replica.get_final_length(log).saturating_sub(*cursors.get(&log).unwrap_or(&0));
+        Ok(ChargerId::range(0..replica.count_logs()).map(count_entries).map(u64::from).sum())
+    }
+
     /// Applies the new final entries to `states`, which is indexed by charger. It calls `begin_log` with the index of
     /// each log that has any, and the number of logs. Pass the result to [`Self::store_postings`] in the same transaction.
     pub fn advance_cursors(
