@@ -33,7 +33,6 @@ impl Procedure for DeliverPayments {
     type Output = Delivery;
 
     fn run(self, invocation: &Invocation) -> anyhow::Result<Delivery> {
-        invocation.service.book_backlog();
         invocation.run_step(|context| Ok(context.books.refresh_if_complete(context.time)?))?;
         let (mut delivery, mut queue) = (Delivery::default(), DeliveryQueue::new(false));
         while !queue.is_done() {

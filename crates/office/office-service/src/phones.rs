@@ -28,7 +28,9 @@ impl Context<'_> {
         Ok(member_id)
     }
 
-    fn invite_phone(&self, member: &str, terms: &PhoneTerms, max_count: usize) -> anyhow::Result<Invitation> {
+    /// `inviter` is the phone that requests it, or `None` for a clerk.
+    fn invite_phone(&self, member: &str, terms: &PhoneTerms, inviter: Option<DriverId>) -> anyhow::Result<Invitation> {
+        let max_count = if inviter.is_some() { MAX_SELF_SERVICE_PHONE_COUNT } else { MAX_PHONE_COUNT };
         let (treasury, app_url, member_id) =
             (&self.books.treasury, self.get_app_url()?, self.get_open_member_id(member)?);
         PhoneInvitations::new(treasury).delete_invitations(&member_id, Some(&terms.name))?;
@@ -36,7 +38,7 @@ impl Context<'_> {
             Phones::new(treasury).admit_phone(&member_id, terms, max_count, self.time)?;
         let invitation = Invitation::generate(member_id.clone(), name.clone(), &app_url, self.time);
         let row = PhoneInvitationRow { member_id, name, monthly_limit_minor, expiry_time: invitation.expiry_time };
-        PhoneInvitations::new(treasury).insert_invitation(&hash_code(&invitation.code), &row)?;
+        PhoneInvitations::new(treasury).insert_invitation(&hash_code(&invitation.code), &row, inviter)?;
         Ok(invitation)
     }
 
@@ -86,7 +88,7 @@ impl Command for InvitePhone {
     type Output = Invitation;
 
     fn run(self, context: &mut Context) -> anyhow::Result<Invitation> {
-        context.invite_phone(&self.member, &self.terms, MAX_PHONE_COUNT)
+        context.invite_phone(&self.member, &self.terms, None)
     }
 }
 
@@ -112,7 +114,7 @@ impl Command for InviteOwnPhone {
             "phone={:?} has a monthly limit, so it cannot invite others",
             phone.name
         );
-        context.invite_phone(&member_id, &self.terms, MAX_SELF_SERVICE_PHONE_COUNT)
+        context.invite_phone(&member_id, &self.terms, Some(driver))
     }
 }
 

@@ -12,7 +12,9 @@ use cowbridge_treasury::{Account, DAY_S};
 
 use crate::cooperative::Cooperative;
 use crate::host_changes::{close_period, correct_host, create_cooperative, set_host};
+use crate::lost_decisions::{finish_restore, release_all_payments};
 use crate::lost_refunds::lose_refund;
+use crate::phones::{collect_wh, create_bakery, get_account, set_limit};
 
 #[test]
 #[should_panic(expected = "the restored books have the payment")]
@@ -79,6 +81,49 @@ fn reassignment_that_no_phone_has_carried_moves_no_earnings_of_a_lost_close() {
     });
     assert_eq!(control, [300, 150], "control");
     assert_eq!(payouts_minor, [300, 150], "the former host keeps the closed period");
+}
+
+#[test]
+#[should_panic(expected = "the balance has paid for both draws")]
+fn draw_whose_record_stays_lost_is_paid_from_the_shared_balance() {
+    let [control, balance_minor] = [false, true].map(|is_record_lost| {
+        let mut cooperative = create_bakery([None, Some(0), Some(0)]);
+        cooperative.back_up_office();
+        for row in ["A,M0,4.00", "B,M0,4.00"] {
+            cooperative.import_payments(row);
+            collect_wh(&mut cooperative, 0);
+        }
+        is_record_lost.then(|| cooperative.clear_relay_cache(0));
+        cooperative.restore_office("office", &["backup"]);
+        cooperative.plug_in(0, 0, 15_000);
+        cooperative.visit_office(0);
+        cooperative.spread_updates();
+        cooperative.import_payments("A,M0,4.00\nB,M0,4.00");
+        cooperative.call(Resume { writes_off_unmatched: true });
+        release_all_payments(&cooperative);
+        get_account(&cooperative).balance_minor
+    });
+    assert_eq!(control, 0, "control");
+    assert_eq!(balance_minor, 0, "the balance has paid for both draws");
+}
+
+#[test]
+#[should_panic(expected = "the lower limit bounds the grant")]
+fn changed_limit_of_a_phone_survives_a_restore_without_a_mirror() {
+    let [control, amount_wh] = [true, false].map(|is_change_in_backup| {
+        let mut cooperative = create_bakery([Some(4_000); 3]);
+        cooperative.back_up_office();
+        set_limit(&cooperative, 1, Some(1_000));
+        is_change_in_backup.then(|| cooperative.back_up_office());
+        cooperative.restore_office("office", &["backup"]);
+        cooperative.spread_updates();
+        finish_restore(&cooperative);
+        cooperative.advance_time(3 * DAY_S);
+        cooperative.import_dated_payment("A,M0,300.00");
+        collect_wh(&mut cooperative, 1)
+    });
+    assert_eq!(control, 25_000, "control");
+    assert_eq!(amount_wh, 25_000, "the lower limit bounds the grant");
 }
 
 /// The unpaid refund of C makes the member's refunds exceed the lost transfer, which has refunded B.

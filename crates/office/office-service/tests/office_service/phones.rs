@@ -1,7 +1,7 @@
 //! A bakery, member M0, with three vans: `phones[0]` to `phones[2]`.
 
 use cowbridge_office::PhoneTerms;
-use cowbridge_office_service::accounts::{Block, CloseAccount, Collect, ReplacePhone};
+use cowbridge_office_service::accounts::{Block, CloseAccount, Collect, ReplacePhone, RotateKey};
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::invitations::{CreateInvitation, RedeemInvitation, hash_code};
 use cowbridge_office_service::lookup::{GetBacklog, ListStatements};
@@ -11,16 +11,18 @@ use cowbridge_office_service::phones::{
     AddPhone, ChangePhone, FindSharedAccount, InviteOwnPhone, InvitePhone, MonthlyLimit, RemovePhone,
 };
 use cowbridge_office_service::reports::{GetStatement, ListPayables};
-use cowbridge_office_service::restore::{ConfirmDecisions, ReleaseAllPayments, Resume};
+use cowbridge_office_service::restore::{ConfirmDecisions, RecordLostTransfer, ReleaseAllPayments, Resume};
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::Account::{
     Bank, Chargebacks, ForfeitedCredit, Losses, PrepaidCredit, RefundsOwed, UncollectedCredit, WrittenOffCredit,
 };
+use cowbridge_treasury::banking::AccountHolder;
 use cowbridge_treasury::{Correction, DAY_S, DecisionKind, PhoneState, SharedAccount};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::cooperative::Cooperative;
+use crate::cooperative::{CHARGER_COUNT, Cooperative};
+use crate::lost_decisions::finish_restore;
 
 const VAN_COUNT: usize = 3;
 const SPARE_PHONE: usize = 3;
@@ -41,7 +43,7 @@ fn add_van(cooperative: &mut Cooperative, van: usize, monthly_limit_minor: Optio
     cooperative.phones[van].apply_update(&answer.update).unwrap();
 }
 
-fn set_limit(cooperative: &Cooperative, van: usize, amount_minor: Option<i64>) {
+pub fn set_limit(cooperative: &Cooperative, van: usize, amount_minor: Option<i64>) {
     cooperative.call(ChangePhone { phone: format_key(van), name: None, limit: Some(MonthlyLimit { amount_minor }) });
 }
 
@@ -52,7 +54,7 @@ fn add_vans(cooperative: &mut Cooperative, limits_minor: [Option<i64>; VAN_COUNT
     (1..VAN_COUNT).for_each(|van| add_van(cooperative, van, limits_minor[van]));
 }
 
-fn create_bakery(limits_minor: [Option<i64>; VAN_COUNT]) -> Cooperative {
+pub fn create_bakery(limits_minor: [Option<i64>; VAN_COUNT]) -> Cooperative {
     let mut cooperative = Cooperative::new(VAN_COUNT + 1);
     add_vans(&mut cooperative, limits_minor);
     cooperative
@@ -60,7 +62,7 @@ fn create_bakery(limits_minor: [Option<i64>; VAN_COUNT]) -> Cooperative {
 
 /// Each van has a charger of its own. Returns what the phone has collected.
 #[track_caller]
-fn collect_wh(cooperative: &mut Cooperative, van: usize) -> u64 {
+pub fn collect_wh(cooperative: &mut Cooperative, van: usize) -> u64 {
     let request = cooperative.build_request(van, &[(ChargerId(van as u32), 1)]);
     let answer = cooperative.call(Collect { request, member: None });
     cooperative.phones[van].apply_update(&answer.update).unwrap();
@@ -72,7 +74,7 @@ fn collect_all_wh(cooperative: &mut Cooperative) -> [u64; VAN_COUNT] {
     std::array::from_fn(|van| collect_wh(cooperative, van))
 }
 
-fn get_account(cooperative: &Cooperative) -> SharedAccount {
+pub fn get_account(cooperative: &Cooperative) -> SharedAccount {
     cooperative.call(FindSharedAccount { member: "M0".into() }).unwrap()
 }
 
@@ -292,6 +294,90 @@ fn invitations_keep_a_share_and_need_an_unlimited_phone_with_its_recovery_code()
     cooperative.call(Block { member: "M0".into() });
     cooperative.assert_refusal(redeem_code(&invitations[0].code, SPARE_PHONE), "wrong, used or expired");
     assert_eq!(cooperative.get_balances_minor([UncollectedCredit, PrepaidCredit]), [0, -30_000]);
+}
+
+#[test]
+fn invitation_is_void_once_its_inviter_is_blocked_limited_or_has_another_key() {
+    type Event = fn(&Cooperative);
+    let events: [(Event, bool); 6] = [
+        (|_| {}, true),
+        (|it| _ = it.call(Block { member: format_key(0) }), false),
+        (|it| _ = it.call(RemovePhone { phone: format_key(0) }), false),
+        (|it| _ = it.call(ReplacePhone { member: format_key(0), request: it.build_request(SPARE_PHONE, &[]) }), false),
+        (|it| set_limit(it, 0, Some(4_000)), false),
+        (
+            |it| {
+                let [old_key, new_key] = [0, SPARE_PHONE].map(|van| it.phones[van].get_public_key());
+                it.call(RotateKey { old_key, new_key, recovery_code_hash: hash_code(RECOVERY_CODE) });
+            },
+            false,
+        ),
+    ];
+    for (index, (apply_event, is_valid)) in events.into_iter().enumerate() {
+        let mut cooperative = Cooperative::new(VAN_COUNT + 1);
+        enable_app(&cooperative);
+        let keys = Vec::from_iter(cooperative.phones.iter().map(|phone| phone.get_public_key()));
+        let [first, second] =
+            [0, 1].map(|van| cooperative.call(InvitePhone { member: "M0".into(), terms: build_terms(van, None) }));
+        cooperative.call(RedeemInvitation::new(&first.code, keys[0]).with_recovery_code(Some(RECOVERY_CODE)));
+        let (recovery_code_hash, terms) = (hash_code(RECOVERY_CODE), build_terms(2, None));
+        let third = cooperative.call(InviteOwnPhone { key: keys[0], recovery_code_hash, terms });
+        apply_event(&cooperative);
+        assert_eq!(get_account(&cooperative).invitations.len(), 1 + usize::from(is_valid), "index={index}");
+        let result = cooperative.try_call(RedeemInvitation::new(&third.code, keys[2]));
+        assert_eq!(result.is_ok(), is_valid, "index={index}");
+        cooperative.call(RedeemInvitation::new(&second.code, keys[1]));
+        cooperative.import_payments("A,M0,30.00");
+        assert!(collect_wh(&mut cooperative, 1) >= 25_000, "index={index}");
+    }
+}
+
+#[test]
+fn value_beyond_the_largest_grant_stays_in_the_balance() {
+    let mut cooperative = create_bakery([None, Some(0), Some(0)]);
+    cooperative.import_payments("A,M0,600000.00\nB,M0,600000.00");
+    assert_eq!(collect_wh(&mut cooperative, 0), 2_147_483_625);
+    assert_eq!(get_account(&cooperative).balance_minor, 120_000_000 - 85_899_345);
+}
+
+#[test]
+fn backlog_of_over_a_thousand_entries_is_booked_once() {
+    let (mut cooperative, mut session_count) = (create_bakery([None; VAN_COUNT]), 0);
+    cooperative.import_payments("A,M0,3000.00");
+    collect_all_wh(&mut cooperative);
+    cooperative.spread_updates();
+    for _ in 0..23 {
+        for _ in 0..15 {
+            (0..VAN_COUNT).for_each(|van| cooperative.charge_car(van, van, 1_000));
+            session_count += VAN_COUNT;
+        }
+        (0..3 * CHARGER_COUNT).for_each(|index| _ = cooperative.plug_in(VAN_COUNT + 1, index % CHARGER_COUNT, 0));
+    }
+    let last_sequences = [0, 1, 2].map(|van| cooperative.start_session(van, van, 1_000));
+    assert!(last_sequences.iter().sum::<u32>() > 1_000, "last_sequences={last_sequences:?}");
+    assert_eq!(cooperative.spread_updates().failures, []);
+    session_count += VAN_COUNT;
+    assert_eq!(cooperative.get_statement(0, None).sessions.len(), session_count);
+    assert_eq!(cooperative.get_balances_minor([PrepaidCredit]), [40 * session_count as i64 - 300_000]);
+}
+
+#[test]
+fn shared_balance_that_a_lost_file_has_refunded_is_not_refunded_again() {
+    let mut cooperative = create_bakery([Some(4_000); VAN_COUNT]);
+    cooperative.import_payments("A,M0,300.00");
+    collect_all_wh(&mut cooperative);
+    cooperative.call(Block { member: "M0".into() });
+    pass_waiting_time(&mut cooperative);
+    cooperative.back_up_office();
+    cooperative.restore_office("office", &["backup"]);
+    let (file_id, holder) = ("LOST".into(), AccountHolder::Member("M0".into()));
+    cooperative.call(RecordLostTransfer { file_id, holder, amount_minor: 30_000 });
+    finish_restore(&cooperative);
+    cooperative.call(CloseAccount { member: "M0".into(), waiting_days: 30 });
+    (0..3).for_each(|_| _ = cooperative.spread_updates());
+    cooperative.call(RefundAccount { member: "M0".into(), is_forfeited: false });
+    assert_eq!(cooperative.call(ListPayables).iter().map(|payable| payable.amount_minor).sum::<i64>(), 0);
+    assert_eq!(cooperative.get_balances_minor([Bank, UncollectedCredit, PrepaidCredit, RefundsOwed]), [0; 4]);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! brings draws and payments back. A payment joins the balance only when a draw needs it, and can be voided until then.
 
 use cowbridge_office::IssuedGrant;
-use cowbridge_protocol::DriverId;
+use cowbridge_protocol::{DriverId, MAX_AMOUNT_WH};
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 use ts_rs::TS;
@@ -151,8 +151,10 @@ impl<'a> SharedBalances<'a> {
             .map(|row| Recipient { monthly_limit_minor: row.monthly_limit_minor, ..Default::default() });
         let shares_minor =
             divide_funds(balance_minor, &Vec::from_iter(phones.iter().map(describe_phone).chain(invited)));
-        let price_minor_per_kwh = Prices::new(self.treasury).get_tariff_at(time)?.price_minor_per_kwh.into();
+        let price_minor_per_kwh: i64 = Prices::new(self.treasury).get_tariff_at(time)?.price_minor_per_kwh.into();
         let build_share = |(phone, value_minor): (&PhoneRow, i64)| {
+            // The value beyond the largest grant stays in the balance.
+            let value_minor = value_minor.min(i64::from(MAX_AMOUNT_WH).saturating_mul(price_minor_per_kwh) / 1_000);
             (phone.driver, Share { value_minor, amount_wh: compute_energy_wh(value_minor, price_minor_per_kwh) })
         };
         Ok(phones

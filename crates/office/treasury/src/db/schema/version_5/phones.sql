@@ -13,9 +13,17 @@ CREATE INDEX phones_by_member ON phones (member_id);
 -- Unused invitations for further phones. One that replaces a further phone is in `invitations`, under `#` and the driver.
 CREATE TABLE phone_invitations (
     code_hash TEXT PRIMARY KEY, member_id TEXT NOT NULL, name TEXT NOT NULL, monthly_limit_minor INTEGER,
-    expiry_time INTEGER NOT NULL
+    expiry_time INTEGER NOT NULL,
+    -- The phone that has requested it, and that phone's key record at that time. NULL for a clerk.
+    inviter INTEGER, inviter_key_record INTEGER
 ) STRICT;
 CREATE INDEX phone_invitations_by_member ON phone_invitations (member_id);
+
+-- A phone's invitation holds only while the same wallet could still request it: a block, a new key or a limit voids it.
+CREATE VIEW authorized_phone_invitations AS
+SELECT * FROM phone_invitations WHERE inviter IS NULL OR EXISTS (
+    SELECT 1 FROM phones CROSS JOIN balances USING (driver)
+    WHERE driver = inviter AND key_record IS inviter_key_record AND monthly_limit_minor IS NULL);
 
 -- The changes of a member's shared balance, which is part of the account `uncollected_credit`. `member_id` is NULL for a
 -- draw that has come back before its phone's key record. `driver` is NULL for an entry that concerns no single phone.
