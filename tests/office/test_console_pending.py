@@ -78,9 +78,12 @@ def test_every_page_works_before_anything_is_final(cooperative: Cooperative, pag
     follow_links(page, "Continue")
     cooperative.run_office("block", "M1")
     cooperative.run_office("close-period")
+    cooperative.enable_app()
+    order = ["C0", "--seller=Inn", "--count=1", "--value=10", "--output=codes.csv"]
+    batch = cooperative.run_office("vouchers", "issue", *order)["batch"]
 
     for path in set(PAGE_PATHS) - {"payouts/file", "payouts/transfers"}:
-        assert page.request.get(f"{console.url}{path}?q=M1&name=C0&period=1").status == 200, path
+        assert page.request.get(f"{console.url}{path}?q=M1&name=C0&period=1&batch={batch}").status == 200, path
     for path, expected in [
         ("books/close", "Pending sessions are not on these statements"),
         ("member/close?member=M1&waiting_days=0", "Pending sessions will change the credit by -3.200 kWh"),
