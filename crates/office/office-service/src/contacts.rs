@@ -213,6 +213,20 @@ mod tests {
     }
 
     #[test]
+    fn contact_runs_during_the_refresh_for_a_backlog_and_during_no_other() {
+        let (_root, service, key) = open_service();
+        service.find_revocation(&key).unwrap();
+        let mut books = service.lock_books();
+        let transaction = books.run_transaction(false, 0, |books| {
+            let step = service.get_scheduler().push_contact_step(false, |_| ());
+            books.refresh(0)?;
+            assert_eq!(step.try_recv(), Err(TryRecvError::Empty));
+            books.refresh_during_contacts(0).map(|()| step.try_recv())
+        });
+        assert_eq!(transaction.unwrap(), Ok(()));
+    }
+
+    #[test]
     fn nested_transactions_share_one_sync_of_the_records() {
         let (_root, service, _) = open_service();
         let read_journal = || std::fs::read(service.get_directory().path.join("data/journal")).ok();
