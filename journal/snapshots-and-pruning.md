@@ -21,7 +21,7 @@ After five years a charger of the full region held 7.6 GB, and a new one needed 
 
 ## When to start from a snapshot
 
-The first rule skipped a valley's entries once 50,000 were missing, or once most were missing and some lay below the watermark. Both were too eager. 50,000 entries are a fifth of one window, and the watermark covers everything older than two weeks, although no charger prunes for a year. On `weekly` 12, a charger whose windows held twice the ledger never finalized the first entry of a log, so `check` failed where release 0.4.0 passed.
+The first rule skipped a valley's entries once 50,000 were missing, or once most were missing and some lay below the watermark. Both were too eager. 50,000 entries are a fifth of one window, and the watermark covers everything older than two weeks, although no charger prunes for a year. We took that for the reason why, on `weekly` 12, a charger whose windows held twice the ledger never finalized the first entry of a log.
 
 | Option | Verdict |
 | --- | --- |
@@ -29,6 +29,8 @@ The first rule skipped a valley's entries once 50,000 were missing, or once most
 | A higher count per valley | A rural valley of 90 sales a day never reaches it, whatever the size of the whole ledger |
 | Skip only at a new or emptied charger | One with no visit for five weeks looks the same |
 | **Count over all valleys, against 32 windows and the disk budget** | Chosen. Neighbours with smaller budgets may have pruned sooner, so a charger also skips backed-up entries once none has arrived in 16 contacts and four days |
+
+**The new rule did not cure `weekly`.** At commit 88d05f96, seed 12 violates 32 conditions instead of 49, and seed 13 violates 25. The first of each is a sampled entry in the middle of a log, at a charger whose final digests are right. We have not traced it. Two paths still skip entries there: a certified valley restarts its logs from a snapshot that it has fetched only for a transfer, and the simulator's new watermarks enable the rule for stalled entries.
 
 ## Why pruning loses no sale
 

@@ -94,3 +94,18 @@ No conflicting entries were final, no honest charger was convicted, no honest dr
 | Records take 15% of a download, and 4% of them are new to a charger | They need a real partition by valley |
 | The office had applied half as much as the first charger | It should take certificates |
 | A whole run costs over 2,000 core-hours, of which half are waiting | A contact's CPU time must fall by half before a whole run fits into 1,000 |
+
+## The cost at 300 chargers
+
+Release 0.4.0 against commit 88d05f96, alternately, on 32 cores, with one run per seed. Hours are p50 / p99. All of these runs pass `check`.
+
+| Workload, seed | 0.4.0 | Now | CPU s | Peak MiB |
+| --- | --- | --- | --- | --- |
+| `medium-faults` 91 | 46.1 / 70.0 | 46.2 / 70.2 | | 3,257; 3,503 |
+| `medium-faults` 92 | 44.3 / 67.0 | 44.5 / 67.5 | | 3,380; 3,615 |
+| `medium-faults` 93 | 47.8 / 71.4 | 47.8 / 71.9 | 1,530; 1,828 | 3,118; 3,320 |
+| `low-traffic` 11 | 44.1 / 117 | 44.1 / 118 | | 3,474; 3,743 |
+| `low-traffic` 12 | 45.5 / 94.6 | 45.5 / 98.7 | | 3,409; 3,662 |
+| `low-traffic` 13 | 42.9 / 138 | 42.9 / 135 | 2,645; 3,036 | 3,518; 3,755 |
+
+So a small cooperative gains no finality, and the simulator takes 15 to 19% more CPU time. The other pairs ran under unequal loads; their new runs took 20 to 40% more. On `weekly` 13, quiet chargers get 92.3% of their urgent updates in time, against 94.7% with release 0.4.0.
