@@ -363,3 +363,41 @@ Each was checked by someone who had not changed it.
 | `test_ledger_key.py` | Excluded chargers export with `--allow-incomplete`, since a certificate tells them what they cannot read | As strict on secrecy. Their plain export is no longer asserted |
 | `test_run_covers_every_fault_and_operation` | It failed in one of two runs: twelve random faults had all missed the journal, now one of more files | Each server's journal is now also damaged once per round. Stricter |
 | `equal_ledgers` | A charger whose windows add up to less than twice the ledger needs only the certified heads | Weaker by design. The threshold reads the run's own `ledger_bytes` counters, so an inflated ledger widens it |
+
+## Sixth reading, of all changes after release 0.4.0
+
+Two reviewers who had changed none of these tests read them at commit 093aa4ed, and ran nothing. They found successors by name, so a stricter one may exist. **None of the following has been tightened yet.**
+
+### Checks that should be tightened
+
+| Test | What it no longer shows |
+| --- | --- |
+| The lifecycle swarm | After any restore, a duty may return `LedgerIncomplete` until the run ends. It should be an error at the last visit to the office |
+| The swarms' `check_irreversibility` | A missing hash below a snapshot's start passes, and `check_agreement` makes up for that only among intertwined chargers |
+| The model's `has_converged` | One final head beyond a cited head exempts the whole abandoned log |
+| The model's `allows_double_booking` | It omits the new invariant in all runs with a forking origin and a Byzantine node, which is wider than the known issue |
+| `check`, with tariffs | The lower bound of a debit uses the lowest price so far, so an undercharge can pass |
+| `test_activation.py` | That the wait for old chargers survives a restart of the office |
+| `test_bank_exports.py` | A word that seems to confirm a credit, in payment lists; an undeclared export of only credits |
+| `host_changes.rs` | A second restore after a late change |
+| `pause_in_a_downtime_is_no_frozen_register…` | An unchanged register in the queued readings |
+| `test_viewer_can_change_nothing` | Whether a viewer may download a host's file |
+
+### Weaker, because the remedy differs from what the old test expected
+
+| Former tests | Now |
+| --- | --- |
+| A lost echo, a lost vote, a blocked set, refusing validators, an exhausted write budget, a lost cited record | They assert the stall, and recovery after the treasurer abandons the log. Credit can end in doubt. The last two have lost their controls |
+| `successor_starts_at_once_under_idle_validators` | The successor waits until the validators sign again |
+| `block_that_no_phone_has_carried_survives_a_restore` | It needs a mirror, or the block again |
+| A sale in the minute of a host change; a slow clock; a change that no phone has carried | The treasurer supplies `first_entry` |
+| A false pause; a pause without timestamps | The session ends after 12 hours. The old tests expected a stop after one, and power that returns |
+| A profile at a station with a wrong clock | The bound is one more payment |
+| A car that pauses in an outage; a downtime that no clock shows | Inverted: the session stops, and the energy in doubt is not billed |
+| A stale share in `many_hosts.rs` | Shares are gone. A changed scenario is rejected at the merge |
+
+### As strict
+
+`repeated_restores.rs`, `lost_grants.rs`, the stations' `profiles.rs` and `faults.rs`, `rolling_upgrade.py`, the tests of the new index limit and of `MeterValueQuery`, the audit's agreement, completeness and convergence, and the browser tests. The successor of `concurrent_key_changes_leave_thief_reading.py` is too, but runs in one process and only under format 4.
+
+Not read: inline test modules, the audit's record and report, most of the testbed's source, and assertions that were both added and loosened after commit e6e34a5e.
