@@ -26,9 +26,9 @@ export type Outage = { charger: ChargerId, cause: OutageCause, startTime: number
  */
 recallTime: number | null, };
 
-export type Outlook = { "outlook": "funded" } | { "outlook": "expected", arrival_time: number, } | { "outlook": "late", arrival_time: number, } | { "outlook": "unfunded", shortfall_wh: number, } | { "outlook": "blocked" } | { "outlook": "contested" } | { "outlook": "at_office" } | { "outlook": "unavailable", cause: OutageCause, start_time: number, end_time: number | null, };
+export type FundingStatus = { "outlook": "funded" } | { "outlook": "expected", arrival_time: number, } | { "outlook": "late", arrival_time: number, } | { "outlook": "unfunded", shortfall_wh: number, } | { "outlook": "blocked" } | { "outlook": "contested" } | { "outlook": "at_office" } | { "outlook": "unavailable", cause: OutageCause, start_time: number, end_time: number | null, };
 
-export type TripPlan = { charger: ChargerId, amountWh: number, stopTime: number | null, outlook: Outlook, readyWh: number, inTransitWh: number, reserveWh: number, unsentWh: number, unconfirmedWh: number, sendDeadline: number | null, requiredSource: ChargerId | null, };
+export type TripPlan = { charger: ChargerId, amountWh: number, stopTime: number | null, outlook: FundingStatus, readyWh: number, inTransitWh: number, reserveWh: number, unsentWh: number, unconfirmedWh: number, sendDeadline: number | null, requiredSource: ChargerId | null, };
 
 export type TariffRate = { priceMinorPerKwh: number, baseMinorPerKwh: number, };
 

@@ -1,7 +1,7 @@
 //! Which contacts a charger keeps when too many phones connect.
 //!
 //! Each stage of a contact has its own pool, and a contact is evicted only by another one of its pool. Connections
-//! without a driver's key therefore cannot evict a payment. See `journal/charger-state-machine.md`.
+//! without a driver's key therefore cannot evict a payment. See `journal/decisions/charger/charger-state-machine.md`.
 
 use std::cmp::Reverse;
 
@@ -38,7 +38,7 @@ pub(crate) struct Admission {
     pub last_input_index: u64,
 }
 
-pub(crate) enum Vacancy {
+pub(crate) enum AdmissionDecision {
     Available,
     AfterEvicting(ContactId),
     Unavailable,
@@ -46,14 +46,14 @@ pub(crate) enum Vacancy {
 
 /// Decides on a new connection. Making it wait, instead of evicting a younger contact, bounds the rate at which
 /// reconnecting peers can turn the pool over.
-pub(crate) fn find_opening_vacancy(contacts: impl Iterator<Item = Admission> + Clone, time: i64) -> Vacancy {
+pub(crate) fn find_opening_vacancy(contacts: impl Iterator<Item = Admission> + Clone, time: i64) -> AdmissionDecision {
     let members = contacts.filter(|member| member.pool == Pool::Opening);
     if members.clone().count() < MAX_OPENING_CONTACT_COUNT {
-        return Vacancy::Available;
+        return AdmissionDecision::Available;
     }
     // The absolute difference keeps a clock that was set back from extending the grace period.
     let expired = members.filter(|member| time.abs_diff(member.start_time) >= OPENING_GRACE_PERIOD_S);
-    expired.map(|member| member.contact).min().map_or(Vacancy::Unavailable, Vacancy::AfterEvicting)
+    expired.map(|member| member.contact).min().map_or(AdmissionDecision::Unavailable, AdmissionDecision::AfterEvicting)
 }
 
 /// If `pool` is over its capacity, returns the longest idle contact of the driver who has the most contacts in it. All

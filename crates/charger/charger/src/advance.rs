@@ -16,7 +16,8 @@ use crate::deferred::OrderFilter;
 use crate::draft::Draft;
 use crate::report::MAX_READ_ENTRY_COUNT;
 
-/// Bounds the records that one offer reads. Credit from older grants has mostly been deposited, which shows it in a log.
+/// Bounds the records that one offer reads. Credit from older grants has mostly been deposited, which shows it in a
+/// log.
 const MAX_COUNTED_GRANT_COUNT: usize = 32;
 
 struct Solvency {
@@ -116,9 +117,9 @@ impl Charger {
     /// Returns a record's content, and the minute at which it was signed.
     fn read_dated_record(&self, number: RecordNumber) -> Option<(PrivateRecord, u32)> {
         let replica = self.node.get_replica();
-        let (record, annex) =
-            replica.read_record(number)?.value.read_annexed(replica.get_network(), replica.get_ledger_keys())?;
-        Some((record, annex.map_or(0, |annex| annex.elapsed_s / 60)))
+        let (record, metadata) =
+            replica.read_record(number)?.value.read_with_metadata(replica.get_network(), replica.get_ledger_keys())?;
+        Some((record, metadata.map_or(0, |metadata| metadata.elapsed_s / 60)))
     }
 
     /// Returns a deposit for each debtor for whom a grant has arrived. A debtor may never come back, so unlike other

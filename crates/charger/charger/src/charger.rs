@@ -165,7 +165,7 @@ impl Charger {
             Err(Unavailable::Recovering) => Some(Refusal::Recovering),
             Err(_) => Some(Refusal::OutOfService),
             Ok(_) if self.node.find_due_successor_log().is_some() => Some(Refusal::Recovering),
-            Ok(_) => (!self.node.is_in_good_standing(self.id)).then_some(Refusal::Untrusted),
+            Ok(_) => (!self.node.is_active(self.id)).then_some(Refusal::Untrusted),
         }
     }
 

@@ -3,7 +3,7 @@
 //! A charger that lags learns of an order weeks after it was signed. If it acted at any contact, the ledger would keep
 //! growing for as long as any charger is catching up. So an order causes an entry by itself only until a timeout, and
 //! after that at the next purchase here, by any driver. The timeouts are policy: a wrong clock only moves an entry to
-//! that purchase, and no order or credit is dropped. See `journal/quiescence.md`.
+//! that purchase, and no order or credit is dropped. See `journal/decisions/testing/quiescence.md`.
 
 use std::collections::BTreeSet;
 
@@ -63,15 +63,15 @@ impl Charger {
         self.switch_plan(time);
         self.end_silence(time);
         // Others relay this charger's sealed key until they see the selection.
-        if self.node.is_in_good_standing(self.id)
+        if self.node.is_active(self.id)
             && let Err(error) = self.node.select_write_key(time)
         {
             tracing::error!(%error, "cannot select the new ledger key");
         }
     }
 
-    /// Switches to the newest plan of the charger's valley. It does so even if its owner does not follow that plan, because
-    /// every other charger needs the log to.
+    /// Switches to the newest plan of the charger's valley. It does so even if its owner does not follow that plan,
+    /// because every other charger needs the log to.
     fn switch_plan(&mut self, time: i64) {
         let switches = self.node.get_own_state().map_or(&[][..], |state| state.list_plan_switches());
         if let Some(record) = self.node.get_replica().get_directory().list_later_plans(self.id).last()
@@ -132,7 +132,8 @@ impl Charger {
         }
     }
 
-    /// Replaces a damaged list of void requests by a cutoff at `time`. After a failed write the node sends nothing more.
+    /// Replaces a damaged list of void requests by a cutoff at `time`. After a failed write the node sends nothing
+    /// more.
     pub(crate) fn repair_void_requests(&mut self, time: i64) {
         if self.void_requests.cutoff != RequestCutoff::Required {
             return;
@@ -164,8 +165,8 @@ impl Charger {
         compute_entry_minute().is_none_or(|minute| minute <= cutoff_minute)
     }
 
-    /// Takes in the transfers that have arrived for debtors, which repays them. They may never come back, so unlike other
-    /// credit it does not wait for their own next visit.
+    /// Takes in the transfers that have arrived for debtors, which repays them. They may never come back, so unlike
+    /// other credit it does not wait for their own next visit.
     fn collect_repayments(&mut self, filter: OrderFilter, time: i64) {
         let (replica, Ok(state)) = (self.node.get_replica(), self.node.get_own_state()) else { return };
         let repayments = replica.list_notices().filter(|&(source, notice)| {

@@ -141,7 +141,7 @@ impl Charger {
             if replica.is_transfer_spendable(EntryId { log: source, sequence }) {
                 last_sequences.insert(source, sequence);
                 account.escrow_wh = account.escrow_wh.saturating_add(amount_wh);
-            } else if self.node.is_in_good_standing(source) {
+            } else if self.node.is_active(source) {
                 incoming_wh = incoming_wh.saturating_add(amount_wh);
             }
         }

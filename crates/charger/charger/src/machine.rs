@@ -14,7 +14,7 @@ use cowbridge_protocol::ChargerId;
 use cowbridge_sync::ContactError;
 
 use crate::Charger;
-use crate::admission::{Admission, MAX_OPENING_BYTES, Pool, Vacancy, find_opening_vacancy, select_eviction};
+use crate::admission::{Admission, AdmissionDecision, MAX_OPENING_BYTES, Pool, find_opening_vacancy, select_eviction};
 use crate::contact::{ChargerContact, Progress};
 
 /// Identifies a contact until the charger restarts. Later contacts compare greater.
@@ -34,8 +34,8 @@ pub enum Input<'a> {
 
 #[derive(Debug)]
 pub enum Output {
-    /// The answer to one [`Input::Received`]. After an error the caller sends [`ContactError::get_reply`], and closes the
-    /// link.
+    /// The answer to one [`Input::Received`]. After an error the caller sends [`ContactError::get_reply`], and closes
+    /// the link.
     Reply(ContactId, Result<Reply, ContactError>),
     /// The charger has dropped the contact to admit another one. The caller closes its link.
     Evicted(ContactId),
@@ -201,9 +201,9 @@ impl Charger {
     /// keeps this one and all later ones waiting, in order, and tries again.
     pub fn accept_contact(&mut self, window_bytes: u32, time: i64) -> Result<Option<ContactId>, ContactError> {
         match find_opening_vacancy(self.scheduler.list_admissions(), time) {
-            Vacancy::Available => {}
-            Vacancy::AfterEvicting(evicted) => self.scheduler.evict_contact(evicted),
-            Vacancy::Unavailable => return Ok(None),
+            AdmissionDecision::Available => {}
+            AdmissionDecision::AfterEvicting(evicted) => self.scheduler.evict_contact(evicted),
+            AdmissionDecision::Unavailable => return Ok(None),
         }
         // A caller that accepts contacts also runs steps. Tools that only use the node compact within each commit.
         if self.tuning.has_short_steps {
@@ -252,7 +252,8 @@ impl Charger {
         result.map(|()| true)
     }
 
-    /// Returns whether a restart would interrupt no session and no contact, and lose nothing that a phone has delivered.
+    /// Returns whether a restart would interrupt no session and no contact, and lose nothing that a phone has
+    /// delivered.
     pub fn is_idle(&self) -> bool {
         self.is_between_contacts() && self.list_open_sessions().next().is_none()
     }

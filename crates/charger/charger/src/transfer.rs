@@ -48,8 +48,8 @@ impl Charger {
         })
     }
 
-    /// Returns the result of `order`, if the own log has recently executed it. A wallet signs its open orders again after
-    /// a change of key, which resets the account's nonce.
+    /// Returns the result of `order`, if the own log has recently executed it. A wallet signs its open orders again
+    /// after a change of key, which resets the account's nonce.
     fn find_execution(&self, order: &TransferOrder) -> Option<OrderResult> {
         let (replica, state) = (self.node.get_replica(), self.node.get_own_state().ok()?);
         let (sequences, mut minute) = ((0..state.get_length()).rev(), state.get_minute());
@@ -81,8 +81,7 @@ impl Charger {
     fn try_order(&mut self, order: &Signed<TransferOrder>, time: i64) -> Option<OrderResult> {
         let TransferOrder { driver, source, destination, limit_wh, nonce } = order.value;
         let directory = self.node.get_replica().get_directory();
-        let is_usable =
-            |charger: ChargerId| directory.get_charger(charger).is_some() && self.node.is_in_good_standing(charger);
+        let is_usable = |charger: ChargerId| directory.get_charger(charger).is_some() && self.node.is_active(charger);
         let is_signed = || {
             self.find_driver_key(driver)
                 .is_ok_and(|key| key.verify(directory.get_network(), &order.value, &order.signature))

@@ -5,7 +5,8 @@
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// Whether commits and compactions are divided into short steps. Without that a sale can wait for a whole snapshot,
-    /// so only the simulator turns it off, to save time and memory (`journal/charger-state-machine.md`).
+    /// so only the simulator turns it off, to save time and memory
+    /// (`journal/decisions/charger/charger-state-machine.md`).
     pub has_short_steps: bool,
     /// About as much as one step writes. The default takes 13 ms on flash that writes 10 MB/s.
     pub step_write_bytes: usize,

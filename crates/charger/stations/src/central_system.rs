@@ -22,7 +22,7 @@ use crate::status::{SessionProgress, Status};
 use crate::suspensions::Suspensions;
 use crate::transaction::Phase;
 
-const MAXIMUM_POLL_INTERVAL_S: u64 = 10;
+const MAX_POLL_INTERVAL_S: u64 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Time {
@@ -233,7 +233,7 @@ impl CentralSystem {
         });
         let previous_input_at = std::mem::replace(&mut self.latest_input_at, now.monotonic_s + offset_s);
         // While this process was paused, its stations have queued their messages as in an outage.
-        if self.latest_input_at - previous_input_at > MAXIMUM_POLL_INTERVAL_S {
+        if self.latest_input_at - previous_input_at > MAX_POLL_INTERVAL_S {
             self.links.values_mut().for_each(|link| link.record_pause(self.latest_input_at));
         }
         Time { monotonic_s: self.latest_input_at, ..now }
@@ -396,7 +396,8 @@ impl CentralSystem {
             if session.is_stop_requested || now - sent_at.max(self.state.restarted_at) > timeout_s {
                 timer.lapsed_at.get_or_insert(now);
             }
-            // The station may be charging with the start in its queue, which it can withhold for a while after an outage.
+            // The station may be charging with the start in its queue, which it can withhold for a while after an
+            // outage.
             let is_drained = link.as_mut().zip(timer.lapsed_at).is_some_and(|(link, lapsed_at)| {
                 link.queue_probe.poll_drained(lapsed_at, now) && link.connected_at <= sent_at
             });
@@ -425,8 +426,8 @@ impl CentralSystem {
         }
     }
 
-    /// Marks each transaction that must end: it is unpaid, its driver asked, it may exceed its payment, or it has paused
-    /// for longer than `maximum_pause_s`.
+    /// Marks each transaction that must end: it is unpaid, its driver asked, it may exceed its payment, or it has
+    /// paused for longer than `maximum_pause_s`.
     fn schedule_stops(&mut self, now: u64) {
         for index in 0..self.state.transactions.len() {
             let transaction = &self.state.transactions[index];
@@ -445,7 +446,8 @@ impl CentralSystem {
             // A stop after the next sample would be too late.
             let is_exhausted = bound.energy_wh > 0
                 && remaining_s <= u64::from(self.config.sample_interval_s + self.config.stop_latency_s);
-            // The payment may be used up without a reading that shows it. A new connection first gets time for a sample.
+            // The payment may be used up without a reading that shows it. A new connection first gets time for a
+            // sample.
             // After an outage, one that names no transaction counts only once the queue has been quiet for as long.
             let sample_timeout_s =
                 rating.sample_timeout_s * if link.connected_at > transaction.start_time.at { 2 } else { 1 };

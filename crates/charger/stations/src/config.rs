@@ -11,11 +11,11 @@ use crate::rating::Rating;
 
 const POWER_RANGE_W: RangeInclusive<u32> = 1_000..=4_000_000;
 /// 32 A at 240 V.
-const MAXIMUM_SINGLE_PHASE_POWER_W: u32 = 7_680;
+const MAX_SINGLE_PHASE_POWER_W: u32 = 7_680;
 /// The length of `BasicAuthPassword` in OCPP 2.0.1.
 const PASSWORD_LENGTH_RANGE: RangeInclusive<usize> = 16..=40;
 /// The size of `AuthorizationKey` in OCPP 1.6, which is entered in hexadecimal.
-const MAXIMUM_V16_KEY_BYTES: usize = 20;
+const MAX_V16_KEY_BYTES: usize = 20;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -166,7 +166,7 @@ impl ConnectorConfig {
     pub(crate) fn is_assumed_single_phase(&self) -> bool {
         self.phase_count.is_none()
             && self.maximum_current_a.is_none()
-            && self.maximum_power_w <= MAXIMUM_SINGLE_PHASE_POWER_W
+            && self.maximum_power_w <= MAX_SINGLE_PHASE_POWER_W
     }
 }
 
@@ -178,7 +178,7 @@ impl Password {
 
     /// Returns false if a station that keeps to the key size of OCPP 1.6 cannot store this password.
     pub(crate) fn is_valid_v16_key(&self) -> bool {
-        hex::decode(&self.0).map_or(self.0.len(), |key| key.len()) <= MAXIMUM_V16_KEY_BYTES
+        hex::decode(&self.0).map_or(self.0.len(), |key| key.len()) <= MAX_V16_KEY_BYTES
     }
 
     /// Compares in constant time. OCPP 1.6 stations hold the key in hexadecimal and may send the decoded bytes.

@@ -16,7 +16,7 @@ use crate::status::Status;
 use crate::suspensions::Suspensions;
 
 /// Per station. A further error is ignored until another has ended.
-const MAXIMUM_ERROR_COUNT: usize = 256;
+const MAX_ERROR_COUNT: usize = 256;
 
 /// The start or the end of an error.
 pub(crate) struct ErrorReport {
@@ -89,8 +89,8 @@ impl FaultTracker {
         self.errors.remove(station_id);
     }
 
-    /// Ends the errors of a connector that is in service again, and those of the whole station. Not every station reports
-    /// their end.
+    /// Ends the errors of a connector that is in service again, and those of the whole station. Not every station
+    /// reports their end.
     pub fn record_recovery(&mut self, station_id: &str, ocpp_id: u32) {
         if let Some(errors) = self.errors.get_mut(station_id) {
             errors.retain(|&(other_id, _), _| other_id != 0 && other_id != ocpp_id);
@@ -100,7 +100,7 @@ impl FaultTracker {
     pub fn record_error(&mut self, station_id: &str, ErrorReport { ocpp_id, source, error }: ErrorReport) {
         let (errors, key) = (self.errors.entry(station_id.to_owned()).or_default(), (ocpp_id, source));
         errors.remove(&key);
-        if let Some(error) = error.filter(|_| errors.len() < MAXIMUM_ERROR_COUNT) {
+        if let Some(error) = error.filter(|_| errors.len() < MAX_ERROR_COUNT) {
             errors.insert(key, error);
         }
     }

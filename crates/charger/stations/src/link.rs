@@ -29,7 +29,7 @@ const BLOCKING_CALL_TIMEOUT_S: u64 = 2;
 const RETRY_INTERVAL_S: u64 = 10;
 const UNANSWERED_PROFILE_RETRY_INTERVAL_S: u64 = 60;
 /// The longest pause between requests for a sample that time out. Each one delays all renewals by `CALL_TIMEOUT_S`.
-const MAXIMUM_SAMPLE_BACKOFF_S: u64 = 640;
+const MAX_SAMPLE_BACKOFF_S: u64 = 640;
 /// How often a connector that cannot sell is asked for its status, in case a notification was lost.
 const STATUS_POLL_INTERVAL_S: u64 = 60;
 /// A booting station ignores calls until its `BootNotification` is accepted. One that is silent for this long is
@@ -308,7 +308,7 @@ impl Link {
                 self.rejected_settings.insert(name);
             }
             Command::TriggerSample { .. } => {
-                let backoff_s = (2 * self.sample_backoff_s).clamp(8 * CALL_TIMEOUT_S, MAXIMUM_SAMPLE_BACKOFF_S);
+                let backoff_s = (2 * self.sample_backoff_s).clamp(8 * CALL_TIMEOUT_S, MAX_SAMPLE_BACKOFF_S);
                 self.sample_backoff_s = if result == CallResult::TimedOut { backoff_s } else { 0 };
                 self.next_sample_request_at = now + self.sample_backoff_s;
             }
@@ -405,8 +405,8 @@ impl Link {
             let has_car = connector_state == ConnectorState::Plugged
                 && self.statuses.get(&connector.ocpp_id).is_some_and(|status| !(status.is_preparing && may_hold_start));
             let wait_s = if has_car { 0 } else { config.get_plug_timeout_s() };
-            // A board without a real-time clock shows no downtime, so that timeout may have passed. A boot of the station
-            // suggests a power cut.
+            // A board without a real-time clock shows no downtime, so that timeout may have passed. A boot of the
+            // station suggests a power cut.
             let is_age_unknown = session.predates_restart
                 && (self.has_booted || session.requested_at.is_some_and(|sent_at| sent_at < state.restarted_at));
             let latest_start_s = session.paid_at.map_or(0, |paid_at| now - paid_at) + u64::from(wait_s);
@@ -454,8 +454,8 @@ impl Link {
             let predates_payment =
                 transaction.event_number.is_some() && Some(transaction.start_time.at) < session.requested_at;
             let is_age_uncertain = transaction.start_time.confidence > Confidence::Observed;
-            // A station may count a relative profile from its receipt. One whose clock differs may also write local time
-            // as UTC, and would misread an absolute profile.
+            // A station may count a relative profile from its receipt. One whose clock differs may also write local
+            // time as UTC, and would misread an absolute profile.
             let tolerance_s = CLOCK_TOLERANCE_S.max(config.sample_interval_s.into());
             let is_charging = transaction.meter.clock.is_charging();
             let needs_absolute = predates_payment || is_age_uncertain && self.clock.has_timestamp();
@@ -470,8 +470,8 @@ impl Link {
             let is_absolute = !monitor.has_rejected_absolute_profile
                 && (needs_absolute || self.clock.is_synchronized(is_charging, tolerance_s));
             let start_time = self.clock.convert_time(transaction.start_time.at, is_charging).filter(|_| is_absolute);
-            // Some stations send no samples while the car pauses. After an outage, their queue may still end the pause, and
-            // only a requested sample is sure to show their present time.
+            // Some stations send no samples while the car pauses. After an outage, their queue may still end the pause,
+            // and only a requested sample is sure to show their present time.
             // In OCPP 2.0.1 it also shows a pause that a lost state file has recorded.
             let is_unasked =
                 self.connected_at > transaction.start_time.at && monitor.sample_requested_at < Some(self.connected_at);

@@ -12,7 +12,7 @@ use crate::readings::{Location, Readings, RegisterStreams, parse_register_wh};
 use crate::signed_values::{SignedValue, parse_signed_values};
 
 /// Longer than every identifier that the schemas allow. It bounds the persisted state.
-const MAXIMUM_TEXT_LENGTH: usize = 40;
+const MAX_TEXT_LENGTH: usize = 40;
 
 pub(crate) enum Message {
     Boot,
@@ -274,7 +274,7 @@ fn parse_tag(payload: &Value) -> Option<String> {
 }
 
 pub(crate) fn parse_text(value: &Value) -> Option<String> {
-    Some(value.as_str()?.chars().take(MAXIMUM_TEXT_LENGTH).collect())
+    Some(value.as_str()?.chars().take(MAX_TEXT_LENGTH).collect())
 }
 
 pub(crate) fn parse_integer(value: &Value) -> Option<u32> {

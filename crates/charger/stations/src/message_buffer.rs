@@ -4,9 +4,9 @@
 //! nothing to the bill, and is dropped while it arrives.
 
 /// Further bytes are dropped. The text is then invalid JSON, which gets a CALLERROR.
-const MAXIMUM_TEXT_BYTES: usize = 512 << 10;
+const MAX_TEXT_BYTES: usize = 512 << 10;
 /// A longer array in the payload is reduced to its ends.
-const MAXIMUM_ARRAY_BYTES: usize = 256 << 10;
+const MAX_ARRAY_BYTES: usize = 256 << 10;
 /// The minimum length of each end.
 const RETAINED_BYTES: usize = 64 << 10;
 /// The frame, its payload, and a field of that.
@@ -34,7 +34,7 @@ enum Token {
 impl MessageBuffer {
     pub fn push_byte(&mut self, byte: u8) {
         let index = self.text.len();
-        if index == MAXIMUM_TEXT_BYTES {
+        if index == MAX_TEXT_BYTES {
             return;
         }
         self.text.push(byte);
@@ -62,7 +62,7 @@ impl MessageBuffer {
     fn trim_array(&mut self, comma_index: usize) {
         let Some(array_index) = self.array_index.filter(|index| comma_index - index >= RETAINED_BYTES) else { return };
         self.comma_indexes.push(comma_index);
-        if comma_index - array_index > MAXIMUM_ARRAY_BYTES {
+        if comma_index - array_index > MAX_ARRAY_BYTES {
             let dropped_count = self.comma_indexes[1..].partition_point(|index| comma_index - index >= RETAINED_BYTES);
             let dropped_bytes = self.text.drain(self.comma_indexes[0]..self.comma_indexes[dropped_count]).len();
             self.comma_indexes.drain(..dropped_count);
@@ -89,13 +89,13 @@ mod tests {
             let padding = r#"],"é\{"#.repeat(padding_count);
             let elements = Vec::from_iter((0..element_count).map(|index| json!({"i": index, "s": [padding, "\\"]})));
             let frame = json!([2, "[", "Stop", {"a": {"b": 1, "c": 2}, "data": elements, "z": [1, 2]}]);
-            let is_short = frame.to_string().len() <= MAXIMUM_ARRAY_BYTES;
+            let is_short = frame.to_string().len() <= MAX_ARRAY_BYTES;
             for text in [frame.to_string(), format!("{frame:#}")] {
                 let mut parsed: Value = serde_json::from_str(&collect_text(&text)).unwrap();
                 let retained = std::mem::replace(&mut parsed[3]["data"], json!(elements));
                 let retained = retained.as_array().unwrap();
                 assert_eq!(parsed, frame);
-                assert!(!is_short || text.len() > MAXIMUM_ARRAY_BYTES || *retained == elements);
+                assert!(!is_short || text.len() > MAX_ARRAY_BYTES || *retained == elements);
                 let head_count = retained.iter().zip(&elements).take_while(|(left, right)| left == right).count();
                 assert!(elements.ends_with(&retained[head_count..]) && retained.last() == elements.last());
                 assert!(head_count >= element_count.min(7), "element_count={element_count}, head_count={head_count}");
@@ -106,8 +106,8 @@ mod tests {
     #[test]
     fn other_long_text_is_truncated() {
         for filler in ["x", "[", "]", "\""] {
-            let text = format!(r#"[2,"id","DataTransfer",{{"data":{}"#, filler.repeat(2 * MAXIMUM_TEXT_BYTES));
-            assert_eq!(collect_text(&text), text[..MAXIMUM_TEXT_BYTES]);
+            let text = format!(r#"[2,"id","DataTransfer",{{"data":{}"#, filler.repeat(2 * MAX_TEXT_BYTES));
+            assert_eq!(collect_text(&text), text[..MAX_TEXT_BYTES]);
         }
     }
 }

@@ -11,9 +11,9 @@ use crate::message_buffer::MessageBuffer;
 
 /// A stop may carry every sample of its transaction, and is sent until it is answered. This holds 12 days of four
 /// measurands at the default `sample_interval_s`.
-const MAXIMUM_MESSAGE_BYTES: usize = 64 << 20;
+const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// RFC 6455, section 5.5.
-const MAXIMUM_CONTROL_BYTES: u64 = 125;
+const MAX_CONTROL_BYTES: u64 = 125;
 
 #[derive(Default)]
 pub(crate) struct MessageReader {
@@ -72,7 +72,7 @@ impl MessageReader {
         let error = match (header.opcode, &self.message) {
             _ if header.rsv1 || header.rsv2 || header.rsv3 => Some(ProtocolError::NonZeroReservedBits),
             (OpCode::Control(_), _) if !header.is_final => Some(ProtocolError::FragmentedControlFrame),
-            (OpCode::Control(_), _) if length > MAXIMUM_CONTROL_BYTES => Some(ProtocolError::ControlFrameTooBig),
+            (OpCode::Control(_), _) if length > MAX_CONTROL_BYTES => Some(ProtocolError::ControlFrameTooBig),
             (OpCode::Data(Data::Continue), None) => Some(ProtocolError::UnexpectedContinueFrame),
             (OpCode::Data(kind), Some(_)) if kind != Data::Continue => Some(ProtocolError::ExpectedFragment(kind)),
             _ => None,
@@ -83,8 +83,8 @@ impl MessageReader {
             let first = PartialMessage { is_text: kind == Data::Text, length: 0, buffer: MessageBuffer::default() };
             let message = self.message.get_or_insert(first);
             message.length = message.length.saturating_add(length);
-            if message.length > MAXIMUM_MESSAGE_BYTES {
-                let (size, max_size) = (message.length, MAXIMUM_MESSAGE_BYTES);
+            if message.length > MAX_MESSAGE_BYTES {
+                let (size, max_size) = (message.length, MAX_MESSAGE_BYTES);
                 return Err(CapacityError::MessageTooLong { size, max_size }.into());
             }
         }
@@ -146,7 +146,7 @@ mod tests {
 
     #[test]
     fn protocol_violations_are_errors() {
-        let largest_header = [&[0x80, 0xff][..], &(MAXIMUM_MESSAGE_BYTES as u64).to_be_bytes(), &[0; 4]].concat();
+        let largest_header = [&[0x80, 0xff][..], &(MAX_MESSAGE_BYTES as u64).to_be_bytes(), &[0; 4]].concat();
         for bytes in [
             vec![0x81, 0],
             vec![0xc1, 0x80, 0, 0, 0, 0],

@@ -5,9 +5,9 @@
 //! replaces it after [`CONFIRMATION_COUNT`] consecutive readings. A spike or another meter's value is thus dropped, and
 //! a reset or an offset costs only the step at which it happened. A plausible stop reading overrides all samples.
 //!
-//! Any small wrong value can continue a count from zero. Such a series, and any that has fallen below the start reading,
-//! is therefore *unanchored*: only rises confirm it, and each rise is billed once the next one follows. A start reading
-//! of 0 anchors its series until the register jumps.
+//! Any small wrong value can continue a count from zero. Such a series, and any that has fallen below the start
+//! reading, is therefore *unanchored*: only rises confirm it, and each rise is billed once the next one follows. A
+//! start reading of 0 anchors its series until the register jumps.
 //!
 //! The model errs low for the bill ([`Meter::get_billable_wh`]) and high for the remote stop ([`Meter::get_bound`]).
 //! Times are arrival times in seconds.
@@ -24,7 +24,7 @@ use crate::timing::MeterClock;
 /// Consecutive readings that establish a new series.
 const CONFIRMATION_COUNT: u8 = 3;
 /// A register that rises slower than the maximum power divided by this is frozen, or reports kWh as Wh.
-const MAXIMUM_POWER_RATIO: u64 = 500;
+const MAX_POWER_RATIO: u64 = 500;
 
 /// At most `energy_wh`, plus `unverified_s` at the maximum power, has been delivered.
 #[derive(Clone, Copy)]
@@ -127,7 +127,8 @@ impl Meter {
         }
     }
 
-    /// Returns a meter that counts on from this one's last reading. A register of 0 may mean "not ready", so it has none.
+    /// Returns a meter that counts on from this one's last reading. A register of 0 may mean "not ready", so it has
+    /// none.
     pub fn create_successor(&self, now: u64) -> Option<Self> {
         let latest = self.active.map(|series| series.latest).filter(|latest| latest.register_wh > 0)?;
         let mut successor = Self::new(self.rating, latest.measured_after, now);
@@ -447,7 +448,7 @@ impl Meter {
             // Rounding can add 1 Wh to any rise.
             let rise_wh = value_wh - latest.verified_wh - 1;
             let maximum_rise_wh = self.rating.compute_energy_wh(point.verified_s - latest.verified_s);
-            if is_isolated || rise_wh * MAXIMUM_POWER_RATIO <= maximum_rise_wh {
+            if is_isolated || rise_wh * MAX_POWER_RATIO <= maximum_rise_wh {
                 (point.verified_wh, point.verified_s) = (latest.verified_wh, latest.verified_s);
             }
             (series.previous, series.latest) = (latest, point);

@@ -8,7 +8,7 @@ use crate::message::parse_time;
 use crate::rating::CLOCK_TOLERANCE_S;
 
 /// Bounds [`RegisterStreams`]. A cleared stream costs at most one sample.
-const MAXIMUM_STREAM_COUNT: usize = 1_024;
+const MAX_STREAM_COUNT: usize = 1_024;
 
 /// Ordered by preference.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
@@ -102,7 +102,7 @@ impl RegisterStreams {
         let Some(location) = samples.map(|(sample, _)| parse_location(sample)).min() else {
             return Readings::default();
         };
-        if self.0.len() >= MAXIMUM_STREAM_COUNT {
+        if self.0.len() >= MAX_STREAM_COUNT {
             self.0.clear();
         }
         let stream = self.0.entry((key, location)).or_default();
@@ -125,7 +125,8 @@ impl RegisterStreams {
 }
 
 impl RegisterStream {
-    /// Phases are summed once each has a new value, or one has two. The station's total replaces the phases of its time.
+    /// Phases are summed once each has a new value, or one has two. The station's total replaces the phases of its
+    /// time.
     fn compute_totals(&mut self, measurements: Vec<Measurement>, is_last: bool) -> Vec<Total> {
         let (mut totals, mut pending_time) = (Vec::new(), None);
         for Measurement { time, total_wh, phases_wh } in measurements {

@@ -14,7 +14,7 @@ use crate::state::{Flag, State};
 use crate::suspensions::Suspensions;
 
 /// Above the delay of a message, and below every time zone's offset.
-const MAXIMUM_CLOCK_ERROR_S: u64 = 60;
+const MAX_CLOCK_ERROR_S: u64 = 60;
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Status {
@@ -104,7 +104,7 @@ impl SessionProgress {
 
 impl StationStatus {
     pub(crate) fn has_wrong_clock(&self) -> bool {
-        self.clock_error_s.is_some_and(|error_s| error_s.unsigned_abs() > MAXIMUM_CLOCK_ERROR_S)
+        self.clock_error_s.is_some_and(|error_s| error_s.unsigned_abs() > MAX_CLOCK_ERROR_S)
     }
 }
 
@@ -118,8 +118,9 @@ impl Status {
         self.stations.iter().flat_map(|station| &station.connectors).any(|it| it.state < ConnectorState::Unavailable)
     }
 
-    /// Counts the connectors that are out of service, the stations with a wrong clock, and the recent sessions in which a
-    /// station misbehaved. A session that only never started or paused is no fault: its car may have left, or be full.
+    /// Counts the connectors that are out of service, the stations with a wrong clock, and the recent sessions in which
+    /// a station misbehaved. A session that only never started or paused is no fault: its car may have left, or be
+    /// full.
     pub fn count_faults(&self) -> u32 {
         let connectors = self.stations.iter().flat_map(|station| &station.connectors);
         let connector_count = connectors.filter(|connector| connector.state >= ConnectorState::Unavailable).count();

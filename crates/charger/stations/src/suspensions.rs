@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use crate::ledger::Close;
 
 /// A station that trips at once can still count this much.
-const MAXIMUM_EMPTY_SESSION_WH: u32 = 10;
+const MAX_EMPTY_SESSION_WH: u32 = 10;
 /// A few cars in a row may be full, or their drivers may cancel.
 const TOLERATED_EMPTY_SESSION_COUNT: u32 = 7;
 /// It doubles with each further empty session.
 const INITIAL_DURATION_S: u64 = 60;
-const MAXIMUM_DURATION_S: u64 = 86_400;
+const MAX_DURATION_S: u64 = 86_400;
 /// An earlier boot is part of the fault, and a later one may follow a repair.
 const MINIMUM_REPAIR_DURATION_S: u64 = 600;
 
@@ -39,13 +39,13 @@ impl Suspensions {
             return;
         }
         history.last_sequence = Some(close.sequence);
-        if close.delivered_wh > MAXIMUM_EMPTY_SESSION_WH {
+        if close.delivered_wh > MAX_EMPTY_SESSION_WH {
             history.consecutive_empty_count = 0;
         } else if had_car {
             history.consecutive_empty_count += 1;
             if let Some(exponent) = history.consecutive_empty_count.checked_sub(TOLERATED_EMPTY_SESSION_COUNT + 1) {
                 let duration_s = INITIAL_DURATION_S.saturating_mul(2_u64.saturating_pow(exponent));
-                (history.suspended_at, history.duration_s) = (close.time, duration_s.min(MAXIMUM_DURATION_S));
+                (history.suspended_at, history.duration_s) = (close.time, duration_s.min(MAX_DURATION_S));
             }
         }
     }

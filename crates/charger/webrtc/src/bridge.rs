@@ -1,7 +1,7 @@
 //! Copies the bytes of one contact between a data channel and a TCP connection to the charger.
 //!
-//! Binary messages carry the contact. A data channel has no receive backpressure, so the gateway also sends text messages,
-//! each with the decimal count of further bytes that it has passed to the charger.
+//! Binary messages carry the contact. A data channel has no receive backpressure, so the gateway also sends text
+//! messages, each with the decimal count of further bytes that it has passed to the charger.
 
 use std::collections::VecDeque;
 use std::future::pending;
@@ -13,8 +13,8 @@ use str0m::channel::ChannelId;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
-/// The most unacknowledged bytes in each direction. SCTP's own windows are far larger. On a slow radio link they fill its
-/// queue until retransmission timers expire, which wastes a fifth of the link (`journal/app.md`).
+/// The most unacknowledged bytes in each direction. SCTP's own windows are far larger. On a slow radio link they fill
+/// its queue until retransmission timers expire, which wastes a fifth of the link (`journal/decisions/app/app.md`).
 pub(crate) const FLOW_WINDOW_BYTES: usize = 32 * 1_024;
 pub(crate) const MESSAGE_BYTES: usize = 8 * 1_024;
 

@@ -103,8 +103,8 @@ impl OfficeEventArguments {
             commands.push((day, OfficeCommandKind::PublishPlan { sets, is_regional: true }));
         }
         commands.extend(self.close_day.iter().map(|day| (day, OfficeCommandKind::ForceClosure)));
-        let enrolment = OfficeCommandKind::EnrollCharger { valley: scenario.chargers[0].valley.clone() };
-        commands.extend(self.enroll_day.iter().map(|day| (day, enrolment.clone())));
+        let enrollment = OfficeCommandKind::EnrollCharger { valley: scenario.chargers[0].valley.clone() };
+        commands.extend(self.enroll_day.iter().map(|day| (day, enrollment.clone())));
         for (name, start_day, end_day) in &self.outage {
             let index = scenario.chargers.iter().position(|charger| charger.id == *name);
             let charger =

@@ -61,7 +61,7 @@ fn record_is_complete_if_wallets_move_credit_to_a_charger_that_the_scenario_lack
 }
 
 #[test]
-fn top_up_at_a_charger_whose_enrolment_is_lost_does_not_abort_the_run() {
+fn top_up_at_a_charger_whose_enrollment_is_lost_does_not_abort_the_run() {
     let fixture = Fixture::new();
     fixture.run_command("scenario generate --seed 43 --days 5 --faults destroy --output-directory scenario");
     fixture.run_command("sim scenario --output-directory run --enroll-day 2 --restore-day 3");

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 /// A way of backing a prefix. Proofs hold the discriminant.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
-pub enum Side {
+pub enum VotePhase {
     /// Backed on sight: once, on one branch, validated, and not after a stop. Without an [`EchoRule`](crate::EchoRule)
     /// this is the vote of federated voting.
     Echoed = 0,
@@ -15,28 +15,28 @@ pub enum Side {
     Ratified = 3,
 }
 
-impl Side {
+impl VotePhase {
     pub const COUNT: usize = 4;
     pub const ALL: [Self; Self::COUNT] = [Self::Echoed, Self::Accepted, Self::Voted, Self::Ratified];
-    /// The sides that an accept supersedes.
+    /// The phases that an accept supersedes.
     pub const TENTATIVE: [Self; 3] = [Self::Echoed, Self::Voted, Self::Ratified];
-    /// The sides that follow from the claims of others, in the order of the rules.
+    /// The phases that follow from the claims of others, in the order of the rules.
     pub const DERIVED: [Self; 3] = [Self::Voted, Self::Ratified, Self::Accepted];
 
-    /// Returns whether accepting a conflicting entry frees a node to back that entry's branch on this side.
+    /// Returns whether accepting a conflicting entry frees a node to back that entry's branch in this phase.
     pub fn is_releasable(self) -> bool {
         matches!(self, Self::Voted | Self::Ratified)
     }
 }
 
-/// The length that the node backs on each side.
+/// The length that the node backs in each phase.
 ///
 /// Invariants: `finalized <= accepted`, and neither ever decreases. All echoes ever cast lie on one branch, and so do
-/// all accepts. So do the claims of a releasable side between two accepts.
+/// all accepts. So do the claims of a releasable phase between two accepts.
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct Ballot {
-    /// Indexed by side.
-    lengths: [u32; Side::COUNT],
+    /// Indexed by phase.
+    lengths: [u32; VotePhase::COUNT],
     finalized: u32,
     is_stopped: bool,
     is_sealed: bool,
@@ -44,13 +44,13 @@ pub struct Ballot {
 
 impl Ballot {
     #[inline]
-    pub fn get_length(&self, side: Side) -> u32 {
-        self.lengths[side as usize]
+    pub fn get_length(&self, phase: VotePhase) -> u32 {
+        self.lengths[phase as usize]
     }
 
     #[inline]
     pub fn get_accepted(&self) -> u32 {
-        self.get_length(Side::Accepted)
+        self.get_length(VotePhase::Accepted)
     }
 
     #[inline]
@@ -58,7 +58,7 @@ impl Ballot {
         self.finalized
     }
 
-    /// Returns the greatest length of any side.
+    /// Returns the greatest length of any phase.
     #[inline]
     pub fn get_backed(&self) -> u32 {
         self.lengths.into_iter().fold(0, u32::max)
@@ -72,11 +72,11 @@ impl Ballot {
         self.is_sealed
     }
 
-    /// Extends the claim of `side` along its branch, as far as [`Succession`](crate::Succession) allows. An echo has no
-    /// effect after a stop.
-    pub fn back(&mut self, side: Side, length: u32) {
-        if side != Side::Echoed || !self.is_stopped {
-            self.lengths[side as usize] = length.max(self.get_length(side));
+    /// Extends the claim of `phase` along its branch, as far as [`Succession`](crate::Succession) allows. An echo has
+    /// no effect after a stop.
+    pub fn extend_claim(&mut self, phase: VotePhase, length: u32) {
+        if phase != VotePhase::Echoed || !self.is_stopped {
+            self.lengths[phase as usize] = length.max(self.get_length(phase));
         }
     }
 
@@ -95,12 +95,16 @@ impl Ballot {
         (self.is_stopped, self.is_sealed) = (true, true);
     }
 
-    /// Cuts the claim of a tentative `side` back to `common_length`, beyond which it conflicts with the accepted prefix.
+    /// Cuts the claim of a tentative `phase` back to `common_length`, beyond which it conflicts with the accepted
+    /// prefix.
     /// Its length would otherwise name the accepted branch, and be a second claim.
-    pub fn release(&mut self, side: Side, common_length: u32) {
-        assert!(side != Side::Accepted && common_length < self.get_accepted(), "{self:?} cannot release {side:?}");
+    pub fn release(&mut self, phase: VotePhase, common_length: u32) {
+        assert!(
+            phase != VotePhase::Accepted && common_length < self.get_accepted(),
+            "{self:?} cannot release {phase:?}"
+        );
         self.stop();
-        self.lengths[side as usize] = common_length.min(self.get_length(side));
+        self.lengths[phase as usize] = common_length.min(self.get_length(phase));
     }
 
     /// Returns whether the node may follow a branch that shares only `common_length` entries with the current one, and
@@ -109,16 +113,16 @@ impl Ballot {
         self.get_accepted() <= common_length && common_length < acceptable_length
     }
 
-    /// Accepts another branch, and releases `followed_sides`, whose claims lie on the current one.
+    /// Accepts another branch, and releases `followed_phases`, whose claims lie on the current one.
     pub fn switch_branch(
         &mut self,
         common_length: u32,
         acceptable_length: u32,
-        followed_sides: impl IntoIterator<Item = Side>,
+        followed_phases: impl IntoIterator<Item = VotePhase>,
     ) {
         assert!(self.can_switch_branch(common_length, acceptable_length), "{self:?} cannot fork at {common_length}");
         self.stop();
-        self.back(Side::Accepted, acceptable_length);
-        followed_sides.into_iter().for_each(|side| self.release(side, common_length));
+        self.extend_claim(VotePhase::Accepted, acceptable_length);
+        followed_phases.into_iter().for_each(|phase| self.release(phase, common_length));
     }
 }

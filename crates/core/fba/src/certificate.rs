@@ -1,9 +1,9 @@
-//! Finality without the entries. See `journal/certificates.md`.
+//! Finality without the entries. See `journal/decisions/agreement/certificates.md`.
 //!
 //! A *checkpoint* names a prefix of each log of a valley, and one plan. A node signs it under that plan once it has
 //! finalized those prefixes itself, so any two checkpoints agree. Enough signatures are a *certificate*.
 
-use crate::{Ballot, EchoRule, Federation, NodeIndex, PlanId, Side, Succession, Terms};
+use crate::{Ballot, EchoRule, Federation, NodeIndex, PlanId, Succession, Terms, VotePhase};
 
 /// What a checkpoint says of one log, apart from its hash. A node guards the longest one that it has certified.
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
@@ -51,8 +51,8 @@ impl Federation {
         self.has_fast_quorums() && self.get_echo_rule().is_some()
     }
 
-    /// Returns whether the signers of a checkpoint are a whole quorum or, for a node that has fast quorums under an echo
-    /// rule, reach the certificate threshold.
+    /// Returns whether the signers of a checkpoint are a whole quorum or, for a node that has fast quorums under an
+    /// echo rule, reach the certificate threshold.
     pub fn is_certificate(&self, has_signed: impl Fn(NodeIndex) -> bool) -> bool {
         let get_lengths = |node| [u32::from(has_signed(node))];
         let reaches_threshold =
@@ -80,6 +80,6 @@ impl Ballot {
     /// Returns whether a node that has lost its data may start this log from a snapshot of `length` entries. It
     /// recovers each claim by its hash at the claim's length, and a snapshot has none of the earlier hashes.
     pub fn can_start_from_snapshot(&self, length: u32) -> bool {
-        length <= self.get_length(Side::Accepted) || self.get_backed() == 0
+        length <= self.get_length(VotePhase::Accepted) || self.get_backed() == 0
     }
 }

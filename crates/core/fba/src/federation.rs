@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::quorum_set::has_nonzero_lane;
-use crate::{EchoRule, NodeIndex, QuorumSet, Side};
+use crate::{EchoRule, NodeIndex, QuorumSet, VotePhase};
 
 /// A declared set that names more nodes than this outside the own set is *oversized*.
 const MAX_OUTSIDE_NODE_COUNT: usize = 64;
@@ -94,9 +94,9 @@ impl Federation {
         self.echo_rule.as_deref()
     }
 
-    /// Returns the side that holds the votes of federated voting.
-    pub fn get_vote_side(&self) -> Side {
-        if self.echo_rule.is_some() { Side::Voted } else { Side::Echoed }
+    /// Returns the phase that holds the votes of federated voting.
+    pub fn get_vote_phase(&self) -> VotePhase {
+        if self.echo_rule.is_some() { VotePhase::Voted } else { VotePhase::Echoed }
     }
 
     pub fn get_own_node(&self) -> Option<NodeIndex> {
@@ -215,9 +215,12 @@ impl Federation {
 
     /// The vote rule under an echo rule: a majority has echoed the length. An accept counts too, because it replaces
     /// its node's echo in statements, and no conflicting entry can be accepted any more.
-    pub fn find_vote_lengths<const N: usize>(&self, get_lengths: impl Fn(NodeIndex, Side) -> [u32; N]) -> [u32; N] {
+    pub fn find_vote_lengths<const N: usize>(
+        &self,
+        get_lengths: impl Fn(NodeIndex, VotePhase) -> [u32; N],
+    ) -> [u32; N] {
         let Some(rule) = &self.echo_rule else { return [0; N] };
-        let get_backed = self.restrict_to_declarers(include_accepts(Side::Echoed, &get_lengths));
+        let get_backed = self.restrict_to_declarers(include_accepts(VotePhase::Echoed, &get_lengths));
         rule.find_reached_lengths(rule.get_vote_threshold(), &get_backed)
     }
 
@@ -225,29 +228,32 @@ impl Federation {
     /// quorum, if enabled, counts even without this node's own vote.
     pub fn find_acceptable_lengths<const N: usize>(
         &self,
-        get_lengths: impl Fn(NodeIndex, Side) -> [u32; N],
+        get_lengths: impl Fn(NodeIndex, VotePhase) -> [u32; N],
     ) -> Tally<N> {
-        let quorum_lengths = self.find_quorum_lengths(include_accepts(self.get_vote_side(), &get_lengths));
+        let quorum_lengths = self.find_quorum_lengths(include_accepts(self.get_vote_phase(), &get_lengths));
         Tally {
             by_votes: combine_lanes(quorum_lengths, self.find_fast_lengths(&get_lengths), u32::max),
-            by_accepts: self.find_blocking_lengths(|node| get_lengths(node, Side::Accepted)),
+            by_accepts: self.find_blocking_lengths(|node| get_lengths(node, VotePhase::Accepted)),
         }
     }
 
     /// The finality rule: a quorum has accepted the length or, if enabled, a fast quorum backs it.
-    pub fn find_final_lengths<const N: usize>(&self, get_lengths: impl Fn(NodeIndex, Side) -> [u32; N]) -> Tally<N> {
+    pub fn find_final_lengths<const N: usize>(
+        &self,
+        get_lengths: impl Fn(NodeIndex, VotePhase) -> [u32; N],
+    ) -> Tally<N> {
         Tally {
             by_votes: self.find_fast_lengths(&get_lengths),
-            by_accepts: self.find_quorum_lengths(|node| get_lengths(node, Side::Accepted)),
+            by_accepts: self.find_quorum_lengths(|node| get_lengths(node, VotePhase::Accepted)),
         }
     }
 
     /// Returns the lengths that are final but for this node's own accept, which counts only where a set names the node.
     pub fn find_confirmed_lengths<const N: usize>(
         &self,
-        get_lengths: impl Fn(NodeIndex, Side) -> [u32; N],
+        get_lengths: impl Fn(NodeIndex, VotePhase) -> [u32; N],
     ) -> Tally<N> {
-        let by_accepts = self.find_slice_lengths(|node| get_lengths(node, Side::Accepted));
+        let by_accepts = self.find_slice_lengths(|node| get_lengths(node, VotePhase::Accepted));
         Tally { by_votes: self.find_fast_lengths(&get_lengths), by_accepts }
     }
 
@@ -262,16 +268,16 @@ impl Federation {
         }
     }
 
-    /// Returns the lengths that a blocking set has accepted, or could accept by the votes on `vote_side`. This is all
+    /// Returns the lengths that a blocking set has accepted, or could accept by the votes on `vote_phase`. This is all
     /// that can be final at any intact node, and unlike the accept rule it needs no vote of this node.
     pub fn find_decided_lengths<const N: usize>(
         &self,
-        vote_side: Side,
-        get_lengths: impl Fn(NodeIndex, Side) -> [u32; N],
+        vote_phase: VotePhase,
+        get_lengths: impl Fn(NodeIndex, VotePhase) -> [u32; N],
     ) -> [u32; N] {
-        let lengths = self.find_member_lengths(include_accepts(vote_side, &get_lengths), |_| true);
+        let lengths = self.find_member_lengths(include_accepts(vote_phase, &get_lengths), |_| true);
         self.find_blocking_lengths(|node| {
-            combine_lanes(self.look_up(&lengths, node), get_lengths(node, Side::Accepted), u32::max)
+            combine_lanes(self.look_up(&lengths, node), get_lengths(node, VotePhase::Accepted), u32::max)
         })
     }
 
@@ -367,13 +373,17 @@ impl Federation {
     /// Without an echo rule it counts only nodes that declared `own_set`: the honest ones among them are then a quorum
     /// by themselves, which no other node can block. With one, only echoes count, because a node that has accepted an
     /// entry may have echoed a conflicting one.
-    pub fn find_fast_lengths<const N: usize>(&self, get_lengths: impl Fn(NodeIndex, Side) -> [u32; N]) -> [u32; N] {
+    pub fn find_fast_lengths<const N: usize>(
+        &self,
+        get_lengths: impl Fn(NodeIndex, VotePhase) -> [u32; N],
+    ) -> [u32; N] {
         match (&self.fast_set, &self.echo_rule) {
             (None, _) => [0; N],
-            (Some(fast_set), None) => self.find_own_set_lengths(fast_set, &include_accepts(Side::Echoed, &get_lengths)),
-            (Some(fast_set), Some(_)) => {
-                fast_set.find_satisfied_lengths(&self.restrict_to_declarers(|node| get_lengths(node, Side::Echoed)))
+            (Some(fast_set), None) => {
+                self.find_own_set_lengths(fast_set, &include_accepts(VotePhase::Echoed, &get_lengths))
             }
+            (Some(fast_set), Some(_)) => fast_set
+                .find_satisfied_lengths(&self.restrict_to_declarers(|node| get_lengths(node, VotePhase::Echoed))),
         }
     }
 
@@ -431,12 +441,12 @@ impl Federation {
     }
 }
 
-/// Returns a function that gives the lengths which a node backs on `side`, or has accepted.
+/// Returns a function that gives the lengths which a node backs on `phase`, or has accepted.
 pub(crate) fn include_accepts<const N: usize>(
-    side: Side,
-    get_lengths: &impl Fn(NodeIndex, Side) -> [u32; N],
+    phase: VotePhase,
+    get_lengths: &impl Fn(NodeIndex, VotePhase) -> [u32; N],
 ) -> impl Fn(NodeIndex) -> [u32; N] {
-    move |node| combine_lanes(get_lengths(node, side), get_lengths(node, Side::Accepted), u32::max)
+    move |node| combine_lanes(get_lengths(node, phase), get_lengths(node, VotePhase::Accepted), u32::max)
 }
 
 fn is_oversized(set: &QuorumSet, own_nodes: &BTreeSet<NodeIndex>) -> bool {

@@ -20,7 +20,7 @@ mod policy;
 mod quorum_set;
 mod succession;
 
-pub use ballot::{Ballot, Side};
+pub use ballot::{Ballot, VotePhase};
 pub use certificate::CertifiedPrefix;
 /// The nodes of the agreement are the chargers.
 pub use cowbridge_ids::ChargerId as NodeIndex;

@@ -1,4 +1,4 @@
-//! Finality after one exchange for validators that vote on sight. See `journal/one-exchange.md`.
+//! Finality after one exchange for validators that vote on sight. See `journal/decisions/agreement/one-exchange.md`.
 //!
 //! A set with threshold `t` of `n` members is split by `2t - n` faulty members, so it tolerates `f = 2t - n - 1`. Its
 //! *fast set* has threshold `t + f` at every level. The honest voters of a fast quorum are then a quorum, whose durable

@@ -1,4 +1,4 @@
-//! Changing a log's validators. See `journal/changing-validators.md`.
+//! Changing a log's validators. See `journal/decisions/validators/changing-validators.md`.
 //!
 //! A *plan* names new validators. A log adopts it in a *switch entry*, which divides each branch into *terms*: the old
 //! validators decide the entries up to and including the switch entry, and the new ones those after it.
@@ -15,7 +15,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::federation::{Tally, combine_lanes, include_accepts};
-use crate::{Federation, NodeIndex, QuorumSet, Side};
+use crate::{Federation, NodeIndex, QuorumSet, VotePhase};
 
 /// Later plans have greater numbers.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
@@ -121,19 +121,19 @@ impl Succession {
         &self.plans[self.plans.len() - 1]
     }
 
-    /// Returns the greatest length that the node may back on a tentative side, once `final_length` entries are final
+    /// Returns the greatest length that the node may back on a tentative phase, once `final_length` entries are final
     /// at it.
     pub fn find_vote_limit(&self, terms: Terms, final_length: u32) -> u32 {
         let (plan, range) = terms.find_term(final_length);
         self.find_plan(plan).map_or(0, |_| range.end)
     }
 
-    /// Returns whether any plan has a rule for `side`.
-    pub fn uses_side(&self, side: Side) -> bool {
-        match side {
-            Side::Echoed | Side::Accepted => true,
-            Side::Voted => self.list_federations().any(|federation| federation.get_echo_rule().is_some()),
-            Side::Ratified => !self.plans[0].is_open,
+    /// Returns whether any plan has a rule for `phase`.
+    pub fn uses_phase(&self, phase: VotePhase) -> bool {
+        match phase {
+            VotePhase::Echoed | VotePhase::Accepted => true,
+            VotePhase::Voted => self.list_federations().any(|federation| federation.get_echo_rule().is_some()),
+            VotePhase::Ratified => !self.plans[0].is_open,
         }
     }
 
@@ -150,24 +150,24 @@ impl Succession {
         })
     }
 
-    /// Returns how far the node may back each log on `side`, once it has validated those entries.
+    /// Returns how far the node may back each log on `phase`, once it has validated those entries.
     pub fn find_justified_lengths<const N: usize>(
         &self,
-        side: Side,
+        phase: VotePhase,
         terms: &[Terms; N],
         final_lengths: &[u32; N],
-        get_lengths: impl Fn(NodeIndex, Side) -> [u32; N],
+        get_lengths: impl Fn(NodeIndex, VotePhase) -> [u32; N],
     ) -> [u32; N] {
-        let lengths = match side {
-            Side::Accepted => return self.find_acceptable_lengths(terms, &get_lengths),
-            Side::Echoed => [u32::MAX; N],
-            Side::Voted => find_greatest_lengths(&self.plans, terms, |federation| Tally {
+        let lengths = match phase {
+            VotePhase::Accepted => return self.find_acceptable_lengths(terms, &get_lengths),
+            VotePhase::Echoed => [u32::MAX; N],
+            VotePhase::Voted => find_greatest_lengths(&self.plans, terms, |federation| Tally {
                 by_votes: federation.find_vote_lengths(&get_lengths),
                 by_accepts: [0; N],
             }),
-            Side::Ratified => find_greatest_lengths(self.split_plans().0, terms, |federation| Tally {
-                by_votes: federation.find_decided_lengths(federation.get_vote_side(), &get_lengths),
-                by_accepts: federation.find_blocking_lengths(|node| get_lengths(node, Side::Accepted)),
+            VotePhase::Ratified => find_greatest_lengths(self.split_plans().0, terms, |federation| Tally {
+                by_votes: federation.find_decided_lengths(federation.get_vote_phase(), &get_lengths),
+                by_accepts: federation.find_blocking_lengths(|node| get_lengths(node, VotePhase::Accepted)),
             }),
         };
         std::array::from_fn(|lane| lengths[lane].min(self.find_vote_limit(terms[lane], final_lengths[lane])))
@@ -177,7 +177,7 @@ impl Succession {
     fn find_acceptable_lengths<const N: usize>(
         &self,
         terms: &[Terms; N],
-        get_lengths: &impl Fn(NodeIndex, Side) -> [u32; N],
+        get_lengths: &impl Fn(NodeIndex, VotePhase) -> [u32; N],
     ) -> [u32; N] {
         let (closed_plans, open_plans) = self.split_plans();
         let mut lengths =
@@ -186,14 +186,15 @@ impl Succession {
             return lengths;
         }
         // What every ratifier after `plan` has ratified, and what a blocking set of a closed one has accepted.
-        let mut ratified = open_plans[0].federation.find_quorum_lengths(include_accepts(Side::Ratified, get_lengths));
+        let mut ratified =
+            open_plans[0].federation.find_quorum_lengths(include_accepts(VotePhase::Ratified, get_lengths));
         let mut accepted = [0; N];
         for PlanFederation { plan, is_ratifier, federation, .. } in closed_plans.iter().rev() {
             lengths = std::array::from_fn(|lane| lengths[lane].max(terms[lane].limit_votes(*plan, ratified[lane])));
             if *is_ratifier {
-                let blocking = federation.find_blocking_lengths(|node| get_lengths(node, Side::Accepted));
+                let blocking = federation.find_blocking_lengths(|node| get_lengths(node, VotePhase::Accepted));
                 accepted = combine_lanes(accepted, blocking, u32::max);
-                let decided = federation.find_decided_lengths(Side::Ratified, get_lengths);
+                let decided = federation.find_decided_lengths(VotePhase::Ratified, get_lengths);
                 ratified = combine_lanes(ratified, combine_lanes(decided, accepted, u32::max), u32::min);
             }
         }
@@ -204,7 +205,7 @@ impl Succession {
     pub fn find_final_lengths<const N: usize>(
         &self,
         terms: &[Terms; N],
-        get_lengths: impl Fn(NodeIndex, Side) -> [u32; N],
+        get_lengths: impl Fn(NodeIndex, VotePhase) -> [u32; N],
     ) -> [u32; N] {
         find_greatest_lengths(self.split_plans().1, terms, |federation| federation.find_final_lengths(&get_lengths))
     }
@@ -213,7 +214,7 @@ impl Succession {
     pub fn find_confirmed_lengths<const N: usize>(
         &self,
         terms: &[Terms; N],
-        get_lengths: impl Fn(NodeIndex, Side) -> [u32; N],
+        get_lengths: impl Fn(NodeIndex, VotePhase) -> [u32; N],
     ) -> [u32; N] {
         find_greatest_lengths(self.split_plans().1, terms, |federation| federation.find_confirmed_lengths(&get_lengths))
     }

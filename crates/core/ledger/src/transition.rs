@@ -24,7 +24,7 @@ pub const MAX_OPEN_SESSION_COUNT: usize = 1_024;
 
 /// A log pays for its operations, roughly by the byte, from a budget that only delivered energy and deposits refill. A
 /// flood therefore ends by itself, costs real credit, or convicts its origin, and no rule needs a clock. See
-/// `journal/write-budget.md`.
+/// `journal/decisions/agreement/write-budget.md`.
 pub const WRITE_BUDGET_CAPACITY: u32 = 64 * 1_024;
 const DELIVERED_WH_PER_BUDGET_UNIT: u32 = 4;
 /// Pays for the costliest honest session: a new account, a channel, the payment and about two orders. A larger session

@@ -16,7 +16,7 @@ pub struct Identity {
     pub secret_key: SecretKey,
     pub ledger_key: LedgerKey,
     /// The record that enrolled a charger that is not in the genesis roster.
-    pub enrolment: Option<Arc<Record>>,
+    pub enrollment: Option<Arc<Record>>,
 }
 
 impl Identity {

@@ -13,7 +13,8 @@ use crate::{ChargerMap, PastSession};
 const MAX_SESSION_COUNT: usize = 120_000;
 /// Of chargers, until one is new to the driver.
 const MAX_DRAW_COUNT: usize = 16;
-/// The visits that are kept still repeat, so a wallet learns them too well. `journal/allowance-plan.md` has other factors.
+/// The visits that are kept still repeat, so a wallet learns them too well.
+/// `journal/decisions/credit/allowance-plan.md` has other factors.
 const DISCOUNT_FACTOR: f64 = 1.1;
 const HORIZON_S: i64 = 12 * 7 * 86_400;
 
@@ -61,7 +62,8 @@ impl ChargerPool {
     }
 }
 
-/// Returns the sessions of the drivers of the first valleys. Whole valleys keep the load on each of their chargers' caps.
+/// Returns the sessions of the drivers of the first valleys. Whole valleys keep the load on each of their chargers'
+/// caps.
 pub(crate) fn sample_sessions(charger_map: &ChargerMap, sessions: &[PastSession]) -> Vec<PastSession> {
     let (mut home_valleys, mut session_counts) = (HashMap::new(), BTreeMap::<_, usize>::new());
     for session in sessions {

@@ -37,7 +37,8 @@ pub use transfer::{MAX_TRANSFERS, Transfer};
 pub const STEP_WH: u32 = 100;
 
 /// Expected served energy, in Wh, that an operation must gain per byte, because every charger receives it. Plans are
-/// funded at any price. `journal/credit-placement.md` has the served share and the bytes at other prices.
+/// funded at any price. `journal/decisions/credit/credit-placement.md` has the served share and the bytes at other
+/// prices.
 const BYTE_PRICE_WH: f64 = 16.0;
 
 /// The wallet's credit at one charger. A slice of holdings names each charger at most once.

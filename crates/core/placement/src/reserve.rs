@@ -1,7 +1,8 @@
 //! Dividing the credit of a driver who goes online between the chargers and the reserve at the office.
 //!
 //! A charger needs only what the driver may buy there before the next online contact, which refills it. The rest waits
-//! in the reserve, from where it reaches any charger at once. `journal/online-credit.md` has the options and constants.
+//! in the reserve, from where it reaches any charger at once. `journal/decisions/credit/online-credit.md` has the
+//! options and constants.
 
 use cowbridge_ids::ChargerId;
 use serde::{Deserialize, Serialize};
@@ -39,8 +40,8 @@ const PLANNING_LEAD_S: f64 = 3.0 * DAY_S;
 const REFILL_SHARE: f64 = 0.5;
 /// A smaller share of a mean session is worth neither a reserve nor a recall.
 const MIN_SESSION_SHARE: f64 = 0.25;
-/// The value of credit in the reserve, in cutoffs: when it is above its target and could refill a charger, and when it is
-/// below and a recall could fill it.
+/// The value of credit in the reserve, in cutoffs: when it is above its target and could refill a charger, and when it
+/// is below and a recall could fill it.
 const REFILL_CUTOFF_FACTOR: f64 = 0.5;
 const RECALL_CUTOFF_FACTOR: f64 = 1.5;
 /// With the stops and the debts, a plan stays within the parts of one grant.
@@ -70,8 +71,8 @@ impl OnlineHistory {
         true
     }
 
-    /// Returns the mean time from a random moment to the next contact, so a burst of contacts counts as one. It is `None`
-    /// if the wallet is online too rarely for a reserve, or has stopped going online.
+    /// Returns the mean time from a random moment to the next contact, so a burst of contacts counts as one. It is
+    /// `None` if the wallet is online too rarely for a reserve, or has stopped going online.
     pub fn estimate_wait_s(&self, time: i64) -> Option<f64> {
         let silence_s = time.saturating_sub(self.last_time?) as f64;
         let wait_s = (self.gap_square_sum + PRIOR_GAP_S * PRIOR_GAP_S) / (2.0 * (self.gap_sum_s + PRIOR_GAP_S));

@@ -1,4 +1,5 @@
-//! Abandoned logs, and the successor logs in which their chargers continue. See `journal/successor-logs.md`.
+//! Abandoned logs, and the successor logs in which their chargers continue. See
+//! `journal/decisions/agreement/successor-logs.md`.
 //!
 //! A successor log has an index of its own, so no position of a log gets a second validator set. Its charger keeps its
 //! key, and goes on voting under its first index, the *voter*. The state here depends only on the set of records.

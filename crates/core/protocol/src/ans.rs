@@ -1,7 +1,8 @@
 //! Entropy coding with static distributions: the range variant of asymmetric numeral systems (rANS).
 //!
-//! The state starts as a small number and is written without leading zeros, so a message of a few bytes pays neither for
-//! a flush nor for a terminator. Its container supplies its length. See `journal/entropy-coding.md`.
+//! The state starts as a small number and is written without leading zeros, so a message of a few bytes pays neither
+//! for a flush nor for a terminator. Its container supplies its length. See
+//! `journal/decisions/gossip/entropy-coding.md`.
 
 use crate::DecodeError;
 use crate::codec::require_range;
@@ -148,8 +149,8 @@ impl AnsWriter {
     }
 }
 
-/// Reading never fails: an exhausted input yields the symbols of slot 0, so each loop must end on those. The methods are
-/// always inlined, so that the distributions become constants.
+/// Reading never fails: an exhausted input yields the symbols of slot 0, so each loop must end on those. The methods
+/// are always inlined, so that the distributions become constants.
 pub(crate) struct AnsReader<'a> {
     state: u64,
     rest: &'a [u8],

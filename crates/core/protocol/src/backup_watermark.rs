@@ -1,4 +1,5 @@
-//! What the office holds in two backups. A charger prunes nothing else. See `journal/snapshots-and-pruning.md`.
+//! What the office holds in two backups. A charger prunes nothing else. See
+//! `journal/decisions/charger/snapshots-and-pruning.md`.
 
 use std::ops::Range;
 

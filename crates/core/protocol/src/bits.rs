@@ -1,7 +1,7 @@
 //! Bit-level encoding, least significant bit first, for the values that every charger receives every day.
 //!
 //! Most inputs are shorter than a machine word, which is the slow path of a general bit reader: see
-//! `journal/log-encoding.md`.
+//! `journal/decisions/gossip/log-encoding.md`.
 
 use crate::DecodeError;
 use crate::codec::require_range;

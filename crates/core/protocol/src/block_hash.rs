@@ -2,7 +2,7 @@
 //!
 //! The library compresses a block in vector registers, whose latency makes that slower than scalar code, and it cannot
 //! hash separate inputs in parallel. [`compress_block`] is straight-line code, so the compiler vectorizes a loop around
-//! it. See `journal/charger-cpu-and-memory.md`.
+//! it. See `journal/decisions/charger/charger-cpu-and-memory.md`.
 
 use crate::Hash;
 
@@ -41,7 +41,8 @@ fn run_round(state: &mut [u32; 16], block: &mut [u32; 16]) {
     }
 }
 
-/// Returns the hash of the first `byte_count` bytes of `block`, whose other bytes must be zero. Words are little-endian.
+/// Returns the hash of the first `byte_count` bytes of `block`, whose other bytes must be zero. Words are
+/// little-endian.
 #[inline(always)]
 pub(crate) fn compress_block(key: Option<[u32; 8]>, mut block: [u32; 16], byte_count: usize) -> [u32; 8] {
     let flags = if key.is_some() { ONLY_BLOCK_FLAGS | KEYED_HASH_FLAG } else { ONLY_BLOCK_FLAGS };

@@ -1,4 +1,4 @@
-//! Checkpoints: a final prefix of each log of one valley. See `journal/certificates.md`.
+//! Checkpoints: a final prefix of each log of one valley. See `journal/decisions/agreement/certificates.md`.
 
 use cowbridge_fba::{CertifiedPrefix, PlanId};
 use serde::{Deserialize, Serialize};
@@ -30,7 +30,8 @@ pub struct CheckpointHead {
     pub prefix: CertifiedPrefix,
 }
 
-/// The kind of a [`Commitment`]. A node signs no checkpoint with a tag that it does not know, but takes its certificate.
+/// The kind of a [`Commitment`]. A node signs no checkpoint with a tag that it does not know, but takes its
+/// certificate.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct CommitmentTag(pub u32);
 

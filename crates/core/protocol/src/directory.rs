@@ -7,7 +7,7 @@ use cowbridge_fba::{EchoRule, PlanId, QuorumSet};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::abandonment::Abandonments;
-use crate::enrolments::Enrolments;
+use crate::enrollments::Enrollments;
 use crate::reservations::Reservations;
 use crate::{
     Abandonment, BatchVerifier, ChargerId, ChargerInfo, DecodeError, Hash, KeyChanges, LedgerFormat, MAX_CHARGER_COUNT,
@@ -34,7 +34,7 @@ pub struct Directory {
     network: Hash,
     roster: Arc<Roster>,
     valleys: Arc<Valleys>,
-    joined: Enrolments,
+    joined: Enrollments,
     pub(crate) abandonments: Abandonments,
     pub(crate) reservations: Reservations,
     retired: BTreeSet<ChargerId>,
@@ -67,7 +67,7 @@ impl Directory {
             valleys: valleys.into(),
             network: roster.compute_network_id(),
             roster: Arc::new(roster),
-            joined: Enrolments::default(),
+            joined: Enrollments::default(),
             abandonments: Abandonments::default(),
             reservations: Reservations::new(),
             retired: BTreeSet::new(),
@@ -123,7 +123,7 @@ impl Directory {
     }
 
     pub fn get_charger(&self, charger: ChargerId) -> Option<&ChargerInfo> {
-        let info = self.roster.get_charger(charger).or_else(|| Some(&self.joined.find_enrolment(charger)?.info))?;
+        let info = self.roster.get_charger(charger).or_else(|| Some(&self.joined.find_enrollment(charger)?.info))?;
         Some(self.abandonments.find_info(charger).unwrap_or(info))
     }
 
@@ -148,10 +148,10 @@ impl Directory {
         self.get_charger(charger).map(|info| &info.key).ok_or(VerifyError::UnknownCharger(charger))
     }
 
-    /// Returns whether two copies of the office have enrolled different keys as `charger`. Its log is then like a forked
-    /// one: a branch by either key may be final somewhere, so both keys stay valid, and all voting on it stops.
+    /// Returns whether two copies of the office have enrolled different keys as `charger`. Its log is then like a
+    /// forked one: a branch by either key may be final somewhere, so both keys stay valid, and all voting on it stops.
     pub fn is_contested(&self, charger: ChargerId) -> bool {
-        self.joined.find_enrolment(charger).is_some_and(|enrolment| enrolment.keys.len() > 1)
+        self.joined.find_enrollment(charger).is_some_and(|enrollment| enrollment.keys.len() > 1)
             || self.abandonments.is_contested(charger)
     }
 
@@ -264,8 +264,8 @@ impl Directory {
     }
 
     /// Returns the record that enrolled a charger that is not in the genesis roster.
-    pub fn get_enrolment(&self, charger: ChargerId) -> Option<&Arc<Record>> {
-        self.public_records.get(&self.joined.find_enrolment(charger)?.record)
+    pub fn get_enrollment(&self, charger: ChargerId) -> Option<&Arc<Record>> {
+        self.public_records.get(&self.joined.find_enrollment(charger)?.record)
     }
 
     /// Returns the newest record that names a successor of `charger`, or withdraws one.
@@ -275,9 +275,9 @@ impl Directory {
 
     /// Lists the enrolment of `charger`, and the records that make it a successor.
     pub fn list_charger_records(&self, charger: ChargerId) -> impl Iterator<Item = &Arc<Record>> {
-        self.get_enrolment(charger).into_iter().flat_map(move |enrolment| {
+        self.get_enrollment(charger).into_iter().flat_map(move |enrollment| {
             let successions = self.successors.values().filter(move |&&(_, successor)| successor == charger);
-            successions.filter_map(|(number, _)| self.public_records.get(number)).chain([enrolment])
+            successions.filter_map(|(number, _)| self.public_records.get(number)).chain([enrollment])
         })
     }
 
@@ -293,8 +293,8 @@ impl Directory {
         value: &impl Signable,
         signature: &Signature,
     ) -> Result<bool, VerifyError> {
-        let keys = match self.joined.find_enrolment(charger) {
-            Some(enrolment) => &enrolment.keys,
+        let keys = match self.joined.find_enrollment(charger) {
+            Some(enrollment) => &enrollment.keys,
             None => std::slice::from_ref(self.get_key(charger)?),
         };
         Ok(keys.iter().any(|key| self.verify_value(key, value, signature)))
@@ -341,11 +341,11 @@ impl Directory {
             PublicRecord::StartLog { plan, log } => self.plans.insert_start(*plan, &[*log]),
             PublicRecord::StartLogs { plan, logs } => self.plans.insert_start(*plan, logs),
             PublicRecord::SealLog { log, heads } => self.plans.insert_seal(*log, heads),
-            PublicRecord::EnrolCharger { charger, info }
-            | PublicRecord::EnrolChargerUnderPlan { charger, info, .. } => {
+            PublicRecord::EnrollCharger { charger, info }
+            | PublicRecord::EnrollChargerUnderPlan { charger, info, .. } => {
                 let plan =
-                    if let PublicRecord::EnrolChargerUnderPlan { plan, .. } = public { Some(plan) } else { None };
-                self.insert_enrolment(record.value.number, (*charger, info), plan);
+                    if let PublicRecord::EnrollChargerUnderPlan { plan, .. } = public { Some(plan) } else { None };
+                self.insert_enrollment(record.value.number, (*charger, info), plan);
             }
             PublicRecord::AbandonLog(abandonment) => self.insert_abandonment(record.value.number, abandonment),
             PublicRecord::PublishRelease(publication) => {
@@ -390,13 +390,13 @@ impl Directory {
             .filter(|&id| self.is_joinable(id) && self.get_charger(id).is_none() && !self.is_reserved(id))
     }
 
-    fn insert_enrolment(
+    fn insert_enrollment(
         &mut self,
         number: RecordNumber,
         (charger, info): (ChargerId, &ChargerInfo),
         plan: Option<RecordNumber>,
     ) {
-        if self.is_joinable(charger) && self.joined.insert_enrolment(charger, number, info) {
+        if self.is_joinable(charger) && self.joined.insert_enrollment(charger, number, info) {
             self.plans.set_first_plan(charger, plan);
             let mut valleys = std::mem::take(&mut self.valleys);
             Arc::make_mut(&mut valleys).assign_charger(charger, &info.valley);
@@ -416,7 +416,7 @@ impl Directory {
         self.abandonments.insert_abandonment(number, *log, successor);
         let Some(successor) = successor else { return };
         let plan = if let PlanId::Published(plan) = successor.first_plan { Some(plan) } else { None };
-        self.insert_enrolment(number, (successor.log, &successor.info), plan);
+        self.insert_enrollment(number, (successor.log, &successor.info), plan);
         self.plans.insert_start(successor.first_plan, &[successor.log]);
         self.insert_succession(number, *log, successor.log);
     }

@@ -1,7 +1,7 @@
 //! The identity of an office record: an epoch and an offset in it.
 //!
 //! An office that cannot prove that it alone continues an epoch draws a new one, so a restored or copied office never
-//! reuses the number of a record that it does not know. See `journal/record-epochs.md`.
+//! reuses the number of a record that it does not know. See `journal/decisions/office/record-epochs.md`.
 
 use serde::{Deserialize, Serialize};
 

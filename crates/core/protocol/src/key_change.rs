@@ -1,4 +1,4 @@
-//! The office's announcements of new ledger keys. See `journal/ledger-key.md`.
+//! The office's announcements of new ledger keys. See `journal/decisions/gossip/ledger-key.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -65,8 +65,8 @@ pub struct KeyChanges {
     changes: BTreeMap<KeyId, (KeyChange, Arc<Record>)>,
     replaced_ids: BTreeSet<KeyId>,
     installed_ids: BTreeMap<ChargerId, KeyId>,
-    /// Each set of changes of which none can follow another has a *joint key*, a hash of their keys. A charger that any of
-    /// them excludes cannot derive it. The values are the members, in ascending order.
+    /// Each set of changes of which none can follow another has a *joint key*, a hash of their keys. A charger that any
+    /// of them excludes cannot derive it. The values are the members, in ascending order.
     joint_ids: BTreeMap<KeyId, Vec<KeyId>>,
 }
 
@@ -98,8 +98,8 @@ impl KeyChanges {
         self.joint_ids.iter().filter_map(derive_key).collect()
     }
 
-    /// Returns the key of a writer that has moved to each of `ids`: that of the one change which no other can follow, or
-    /// the joint key of several. It is `None` without any, and if they are too many for a joint key.
+    /// Returns the key of a writer that has moved to each of `ids`: that of the one change which no other can follow,
+    /// or the joint key of several. It is `None` without any, and if they are too many for a joint key.
     pub fn find_write_id(&self, ids: &[KeyId]) -> Option<KeyId> {
         let changes = ids.iter().filter_map(|&id| self.find_change(id));
         let newest = changes.clone().filter(|change| !changes.clone().any(|other| other.can_follow(change)));
@@ -170,8 +170,8 @@ impl KeyChanges {
         ids
     }
 
-    /// Returns the change that replaces all current ones, and also excludes `excluded_chargers`. Copies of the office that
-    /// agree on both get the same key, so their changes need no merge.
+    /// Returns the change that replaces all current ones, and also excludes `excluded_chargers`. Copies of the office
+    /// that agree on both get the same key, so their changes need no merge.
     pub fn draft_change(
         &self,
         mut excluded_chargers: BTreeSet<ChargerId>,

@@ -4,7 +4,6 @@
 
 mod abandonment;
 mod account_report;
-mod annex;
 mod ans;
 mod backup_watermark;
 mod bits;
@@ -17,7 +16,7 @@ pub mod codec;
 mod compact_lengths;
 mod crypto;
 mod directory;
-mod enrolments;
+mod enrollments;
 mod entry_wire;
 mod epoch;
 mod extensions;
@@ -43,6 +42,7 @@ mod publication;
 mod receipt;
 mod record;
 mod record_map;
+mod record_metadata;
 mod record_run;
 mod release;
 mod reservations;
@@ -70,7 +70,6 @@ pub use abandonment::{Abandonment, SuccessorLog};
 pub use account_report::{
     AccountRow, AccountRows, EntryId, GrantList, GrantTotals, IncomingTransfer, MAX_LISTED_GRANT_COUNT,
 };
-pub use annex::{Annex, GrantValue};
 pub use backup_watermark::BackupWatermark;
 pub use cache::SharedCache;
 pub use certificate::{Certificate, CheckpointSignature, WireCertificate};
@@ -106,6 +105,7 @@ pub use record::{
     RECORD_CHAIN_LENGTH, Recall, Record, RecordContent, RecordHash,
 };
 pub use record_map::RecordMap;
+pub use record_metadata::{GrantValue, RecordMetadata};
 pub use record_run::{RecordRun, RunEnd};
 pub use release::{ChargerReport, LedgerFormat, Release, Resources, SoftwareVersion};
 pub use reservations::{Acknowledgement, Reservation};
@@ -115,8 +115,8 @@ pub use segment::{AuthorizationHash, BLOCK_LENGTH, Head, Segment};
 pub use segment_wire::{SegmentReader, SegmentWriter, WireSegment};
 pub use signature_batch::BatchVerifier;
 pub use statement::{
-    Claim, Claims, FlightRecorder, LogClaims, MAX_SECTION_LOG_COUNT, ReceivedStatement, Scope, Section, SectionDraft,
-    Side, Single, Statement, StatementBatch, StatementDecoder, StatementDraft, StatementEncoder,
+    Claim, Claims, ExplicitClaim, FlightRecorder, LogClaims, MAX_SECTION_LOG_COUNT, ReceivedStatement, Scope, Section,
+    SectionDraft, Statement, StatementBatch, StatementDecoder, StatementDraft, StatementEncoder, VotePhase,
 };
 pub use stream_item::estimate_authorizations_item;
 pub use tariff::{
@@ -125,8 +125,8 @@ pub use tariff::{
     compute_host_earnings,
 };
 pub use top_up::{
-    AllowanceSlip, GrantSlip, MAX_GRANT_PART_COUNT, RecordSummary, TopUpRequest, UnavailableChargers, WalletUpdate,
-    merge_parts,
+    AllowanceNotification, GrantNotification, MAX_GRANT_PART_COUNT, RecordSummary, TopUpRequest, UnavailableChargers,
+    WalletUpdate, merge_parts,
 };
 pub use transfer_list::{ListedItem, ListedKind, TransferList, decode_listed_items};
 pub use validator_plan::{Closure, ValidatorPlan, ValidatorPlans, ValidatorPolicy, ValidatorPolicyChange};

@@ -1,6 +1,6 @@
 //! What verified evidence shows, in words for an operator or a treasurer.
 
-use crate::{Accusation, Attestation, ChargerId, Directory, Evidence, Proof, Side};
+use crate::{Accusation, Attestation, ChargerId, Directory, Evidence, Proof, VotePhase};
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Offence {
@@ -32,7 +32,8 @@ impl Offence {
             Evidence::Proof(Proof::Conflict { shorter, longer, .. })
             | Evidence::Accusation(Accusation::DoubleVote { shorter, longer }) => match (&**shorter, &**longer) {
                 (
-                    &(Attestation::Statement { log, side: Side::Accepted, .. } | Attestation::Checkpoint { log, .. }),
+                    &(Attestation::Statement { log, phase: VotePhase::Accepted, .. }
+                    | Attestation::Checkpoint { log, .. }),
                     _,
                 ) => Self::DoubleAccept { log },
                 (

@@ -1,15 +1,16 @@
 //! The body of a top-up from format 3 on. Nearly every record is one, and every charger receives it.
 //!
-//! It holds what a [`Grant`] and its [`Annex`] hold, but each total as its part and the earlier total. Most parts are
-//! small multiples of the unit in which the wallet planned, and many earlier totals are 0. See
-//! `journal/entropy-coding.md`.
+//! It holds what a [`Grant`] and its [`RecordMetadata`] hold, but each total as its part and the earlier total. Most
+//! parts are small multiples of the unit in which the wallet planned, and many earlier totals are 0. See
+//! `journal/decisions/gossip/entropy-coding.md`.
 
 use crate::ans::{AnsReader, AnsWriter, NumberDistribution};
 use crate::codec::require_range;
 use crate::entry_wire::format_3::{CHARGER, DRIVER};
-use crate::{Annex, ChargerId, DecodeError, DriverId, Grant, GrantKind, GrantValue, MAX_AMOUNT_WH, STEP_WH};
+use crate::{ChargerId, DecodeError, DriverId, Grant, GrantKind, GrantValue, MAX_AMOUNT_WH, RecordMetadata, STEP_WH};
 
-/// The first byte of the body. No variant of `PrivateRecord` has this tag, so an earlier release only relays the record.
+/// The first byte of the body. No variant of `PrivateRecord` has this tag, so an earlier release only relays the
+/// record.
 pub(crate) const PACKED_TOP_UP_TAG: u8 = 127;
 /// Bounds the decoder's loop. It exceeds the parts of a request and the reserve's.
 const MAX_PART_COUNT: usize = 255;
@@ -115,18 +116,18 @@ fn read_value(reader: &mut AnsReader) -> GrantValue {
     GrantValue { value_minor, repaid_minor: repaid_minor.into() }
 }
 
-/// Returns `None` unless `grant` is a top-up, each of its totals includes a part of `annex`, and the packed fields hold
-/// all of `annex`.
-pub(crate) fn encode_top_up(grant: &Grant, annex: &Annex) -> Option<Vec<u8>> {
-    let (&GrantKind::TopUp { reference }, []) = (&grant.kind, &annex.office_data[..]) else { return None };
-    Some([&[PACKED_TOP_UP_TAG][..], &reference, &write_top_up(grant, annex)?.into_bytes(0, 0)].concat())
+/// Returns `None` unless `grant` is a top-up, each of its totals includes a part of `metadata`, and the packed fields
+/// hold all of `metadata`.
+pub(crate) fn encode_top_up(grant: &Grant, metadata: &RecordMetadata) -> Option<Vec<u8>> {
+    let (&GrantKind::TopUp { reference }, []) = (&grant.kind, &metadata.office_data[..]) else { return None };
+    Some([&[PACKED_TOP_UP_TAG][..], &reference, &write_top_up(grant, metadata)?.into_bytes(0, 0)].concat())
 }
 
-fn write_top_up(grant: &Grant, annex: &Annex) -> Option<AnsWriter> {
-    let part_count = Some(annex.parts_wh.len()).filter(|&it| it == grant.totals_wh.len() && it <= MAX_PART_COUNT)?;
-    let pairs = grant.totals_wh.iter().zip(&annex.parts_wh);
+fn write_top_up(grant: &Grant, metadata: &RecordMetadata) -> Option<AnsWriter> {
+    let part_count = Some(metadata.parts_wh.len()).filter(|&it| it == grant.totals_wh.len() && it <= MAX_PART_COUNT)?;
+    let pairs = grant.totals_wh.iter().zip(&metadata.parts_wh);
     let has_remainders = pairs.clone().any(|((_, total_wh), part_wh)| total_wh % STEP_WH + part_wh % STEP_WH > 0);
-    let (unit_wh, mut writer) = (select_unit_wh(&annex.parts_wh), AnsWriter::default());
+    let (unit_wh, mut writer) = (select_unit_wh(&metadata.parts_wh), AnsWriter::default());
     writer.write_number(&DRIVER, grant.driver.0);
     writer.write_number(&PART_COUNT, part_count as u32);
     writer.write_number(&UNIT, unit_wh / STEP_WH - 1);
@@ -147,14 +148,14 @@ fn write_top_up(grant: &Grant, annex: &Annex) -> Option<AnsWriter> {
             write_energy(&mut writer, &EARLIER_STEP_COUNT, earlier_wh, remainder_weight);
         }
     }
-    writer.write_number(&ELAPSED_S, annex.elapsed_s);
-    writer.write_flag(annex.value.is_some(), HAS_VALUE_WEIGHT);
-    annex.value.into_iter().try_for_each(|value| write_value(&mut writer, value))?;
+    writer.write_number(&ELAPSED_S, metadata.elapsed_s);
+    writer.write_flag(metadata.value.is_some(), HAS_VALUE_WEIGHT);
+    metadata.value.into_iter().try_for_each(|value| write_value(&mut writer, value))?;
     Some(writer)
 }
 
 /// `bytes` follow the tag. It skips the symbols that a later release has appended.
-pub(crate) fn decode_top_up(bytes: &[u8]) -> Result<(Grant, Annex), DecodeError> {
+pub(crate) fn decode_top_up(bytes: &[u8]) -> Result<(Grant, RecordMetadata), DecodeError> {
     let (&reference, bytes) = bytes.split_first_chunk().ok_or(DecodeError::Truncated)?;
     let reader = &mut AnsReader::new(bytes, 0)?;
     let (driver, part_count) = (reader.read_number(&DRIVER), reader.read_number(&PART_COUNT) as usize);
@@ -183,7 +184,7 @@ pub(crate) fn decode_top_up(bytes: &[u8]) -> Result<(Grant, Annex), DecodeError>
     let grant = Grant { driver: DriverId(driver), kind: GrantKind::TopUp { reference }, totals_wh };
     let elapsed_s = reader.read_number(&ELAPSED_S);
     let value = reader.read_flag(HAS_VALUE_WEIGHT).then(|| read_value(reader));
-    Ok((grant, Annex { elapsed_s, parts_wh, value, ..Annex::default() }))
+    Ok((grant, RecordMetadata { elapsed_s, parts_wh, value, ..RecordMetadata::default() }))
 }
 
 #[cfg(test)]
@@ -192,11 +193,11 @@ mod tests {
     use crate::DriverId;
 
     /// Each row is a charger, its earlier total and its part.
-    fn build_top_up(rows: impl Iterator<Item = (u32, u32, u32)>) -> (Grant, Annex) {
+    fn build_top_up(rows: impl Iterator<Item = (u32, u32, u32)>) -> (Grant, RecordMetadata) {
         let (totals_wh, parts_wh) =
             rows.map(|(charger, earlier_wh, part_wh)| ((ChargerId(charger), earlier_wh + part_wh), part_wh)).unzip();
         let grant = Grant { driver: DriverId(39_999), kind: GrantKind::TopUp { reference: [7; 8] }, totals_wh };
-        (grant, Annex { elapsed_s: u32::MAX, parts_wh, ..Annex::default() })
+        (grant, RecordMetadata { elapsed_s: u32::MAX, parts_wh, ..RecordMetadata::default() })
     }
 
     #[test]
@@ -212,20 +213,20 @@ mod tests {
         ];
         for mask in 0..1 << rows.len() {
             let selected = (0..).zip(rows).filter(|(index, _)| mask >> index & 1 == 1);
-            let (grant, annex) = build_top_up(selected.map(|(_, row)| row));
-            let body = encode_top_up(&grant, &annex).unwrap();
-            let mut writer = write_top_up(&grant, &annex).unwrap();
+            let (grant, metadata) = build_top_up(selected.map(|(_, row)| row));
+            let body = encode_top_up(&grant, &metadata).unwrap();
+            let mut writer = write_top_up(&grant, &metadata).unwrap();
             (0..5).for_each(|_| writer.write_bits(u32::MAX - mask, u32::BITS));
             let extended = [&body[1..9], &writer.into_bytes(0, 0)].concat();
-            let expected = Ok((grant, annex));
+            let expected = Ok((grant, metadata));
             assert_eq!([decode_top_up(&body[1..]), decode_top_up(&extended)], [expected.clone(), expected]);
         }
     }
 
     #[test]
     fn part_count_above_the_limit_is_neither_written_nor_read() {
-        let (grant, annex) = build_top_up((0..256).map(|charger| (charger, 0, 100)));
-        assert_eq!(encode_top_up(&grant, &annex), None);
+        let (grant, metadata) = build_top_up((0..256).map(|charger| (charger, 0, 100)));
+        assert_eq!(encode_top_up(&grant, &metadata), None);
         let mut writer = AnsWriter::default();
         writer.write_number(&DRIVER, 0);
         writer.write_number(&PART_COUNT, 256);
@@ -235,8 +236,8 @@ mod tests {
 
     #[test]
     fn total_above_the_limit_is_rejected() {
-        let (grant, annex) = build_top_up([(0, MAX_AMOUNT_WH, 1)].into_iter());
-        let error = decode_top_up(&encode_top_up(&grant, &annex).unwrap()[1..]).unwrap_err();
+        let (grant, metadata) = build_top_up([(0, MAX_AMOUNT_WH, 1)].into_iter());
+        let error = decode_top_up(&encode_top_up(&grant, &metadata).unwrap()[1..]).unwrap_err();
         assert_eq!(error, DecodeError::OutOfRange { field: "total_wh", value: u64::from(MAX_AMOUNT_WH) + 1 });
     }
 }

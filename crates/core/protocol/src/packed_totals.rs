@@ -1,7 +1,7 @@
 //! The bit-packed list of (charger, energy) pairs that makes up most of a grant. For `#[serde(with)]`.
 //!
 //! A wallet splits a top-up among about a dozen chargers of one valley, which are neighbours in the roster, and nearly
-//! always in whole steps. See `journal/record-runs.md` for the choice of the codes.
+//! always in whole steps. See `journal/decisions/gossip/record-runs.md` for the choice of the codes.
 
 use serde::{Deserializer, Serializer};
 use serde_bytes::ByteBuf;

@@ -2,7 +2,7 @@
 //!
 //! A contact visits every log, and each visit follows pointers from a segment to its run, a mark and the streams. Taken
 //! one log at a time, each of those cache misses waits for the previous one. Here each level has a short loop of
-//! prefetches, whose misses overlap. Nothing here affects a result. See `journal/simulator-cost.md`.
+//! prefetches, whose misses overlap. Nothing here affects a result. See `journal/decisions/testing/simulator-cost.md`.
 
 use std::ops::Range;
 

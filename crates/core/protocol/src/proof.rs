@@ -9,7 +9,7 @@ use crate::segment::hash_entry;
 use crate::stream_item::read_items;
 use crate::{
     ChargerId, Checkpoint, CheckpointSignature, Claim, Directory, Hash, Head, LedgerFormat, LedgerKey, LedgerKeys,
-    Receipt, ReceiptCommitment, Segment, SegmentWriter, Side, Signable, Signed, Statement, Stream, VerifyError,
+    Receipt, ReceiptCommitment, Segment, SegmentWriter, Signable, Signed, Statement, Stream, VerifyError, VotePhase,
 };
 
 /// What a message leaves for an encoded [`Proof`]. A larger one could convict at one charger, and reach no other.
@@ -21,8 +21,8 @@ const MAX_SEALED_RECEIPT_BYTES: usize = 256;
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Role {
     Origin,
-    /// A claim on a releasable side has its statement's accepted length. Only a further accept can release it.
-    Voter(Side, Option<u32>),
+    /// A claim on a releasable phase has its statement's accepted length. Only a further accept can release it.
+    Voter(VotePhase, Option<u32>),
 }
 
 /// A signature that names a prefix of a log.
@@ -34,7 +34,7 @@ pub enum Attestation {
         #[serde(with = "serde_bytes")]
         statement: Vec<u8>,
         log: ChargerId,
-        side: Side,
+        phase: VotePhase,
         /// The hashes under the digest of the log's section; empty if the log is listed singly.
         opening: Vec<Hash>,
     },
@@ -103,33 +103,34 @@ impl Attestation {
                 directory.verify_charger_signature(charger, signed)?;
                 Ok((charger, Role::Origin, charger, Claim { length: sequence.saturating_add(1), hash: entry_hash }))
             }
-            Self::Statement { statement, log, side, opening } => {
+            Self::Statement { statement, log, phase, opening } => {
                 let statement = Statement::verify(directory, statement)?;
-                let claim = statement.open_claim(*log, *side, opening);
+                let claim = statement.open_claim(*log, *phase, opening);
                 let claim = claim.ok_or(VerifyError::Unfounded("the statement makes no such claim"))?;
-                let accepted_length = side.is_releasable().then(|| statement.get_length(*log, Side::Accepted));
-                Ok((statement.signer, Role::Voter(*side, accepted_length), *log, claim))
+                let accepted_length = phase.is_releasable().then(|| statement.get_length(*log, VotePhase::Accepted));
+                Ok((statement.signer, Role::Voter(*phase, accepted_length), *log, claim))
             }
             Self::ImpliedVote { statement, log, opening, path } => {
                 let statement = Statement::verify(directory, statement)?;
                 let is_implied = statement.find_single(*log).is_none()
                     && statement
                         .find_section(*log)
-                        .is_some_and(|(section, _)| section.find_binding_side(Side::Voted) == Side::Echoed);
-                let length = Some(statement.get_length(*log, Side::Voted)).filter(|&length| is_implied && length > 0);
+                        .is_some_and(|(section, _)| section.find_binding_phase(VotePhase::Voted) == VotePhase::Echoed);
+                let length =
+                    Some(statement.get_length(*log, VotePhase::Voted)).filter(|&length| is_implied && length > 0);
                 let length = length.ok_or(VerifyError::Unfounded("the statement implies no such vote"))?;
-                if statement.open_claim(*log, Side::Echoed, opening) != Some(path.follow_from(length)?) {
+                if statement.open_claim(*log, VotePhase::Echoed, opening) != Some(path.follow_from(length)?) {
                     return Err(VerifyError::Unfounded("the path does not lead from the vote to the echo"));
                 }
-                let role = Role::Voter(Side::Voted, Some(statement.get_length(*log, Side::Accepted)));
+                let role = Role::Voter(VotePhase::Voted, Some(statement.get_length(*log, VotePhase::Accepted)));
                 Ok((statement.signer, role, *log, Claim { length, hash: path.start_hash }))
             }
             Self::ImpliedEcho { statement, log, opening } => {
                 let statement = Statement::verify(directory, statement)?;
                 let claim =
-                    statement.open_claim(*log, Side::Accepted, opening).filter(|_| statement.implies_echo(*log));
+                    statement.open_claim(*log, VotePhase::Accepted, opening).filter(|_| statement.implies_echo(*log));
                 let claim = claim.ok_or(VerifyError::Unfounded("the statement implies no such echo"))?;
-                Ok((statement.signer, Role::Voter(Side::Echoed, None), *log, claim))
+                Ok((statement.signer, Role::Voter(VotePhase::Echoed, None), *log, claim))
             }
             &Self::Checkpoint {
                 ref checkpoint,
@@ -142,7 +143,12 @@ impl Attestation {
                 let is_opened = Checkpoint::digest_hashes(hashes) == checkpoint.heads_digest;
                 let hash = checkpoint.find_head_index(log).and_then(|index| hashes.get(index)).filter(|_| is_opened);
                 let &hash = hash.ok_or(VerifyError::Unfounded("the checkpoint has no such head"))?;
-                Ok((signer, Role::Voter(Side::Accepted, None), log, Claim { length: checkpoint.get_length(log), hash }))
+                Ok((
+                    signer,
+                    Role::Voter(VotePhase::Accepted, None),
+                    log,
+                    Claim { length: checkpoint.get_length(log), hash },
+                ))
             }
         }
     }
@@ -248,8 +254,8 @@ pub enum Accusation {
         #[serde(with = "serde_bytes")]
         sealed_receipt: Vec<u8>,
     },
-    /// A [`Proof::Conflict`] without its path, which would exceed a message. The receiver follows the hashes from `longer`
-    /// through its replica, or through blocks that it fetches. It needs format 4.
+    /// A [`Proof::Conflict`] without its path, which would exceed a message. The receiver follows the hashes from
+    /// `longer` through its replica, or through blocks that it fetches. It needs format 4.
     DoubleVote { shorter: Box<Attestation>, longer: Box<Attestation> },
 }
 

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{Reader, encode};
 use crate::packed_top_up::{PACKED_TOP_UP_TAG, decode_top_up, encode_top_up};
 use crate::{
-    Annex, ChargerId, ChargerInfo, Claim, Closure, DriverId, Hash, KeyChange, KeyId, KeyPage, LedgerFormat, LedgerKey,
-    LedgerKeys, PublicKey, RecordNumber, SecretKey, Signable, Signature, Stream, ValidatorPlan, ValidatorPolicy,
-    ValidatorPolicyChange,
+    ChargerId, ChargerInfo, Claim, Closure, DriverId, Hash, KeyChange, KeyId, KeyPage, LedgerFormat, LedgerKey,
+    LedgerKeys, PublicKey, RecordMetadata, RecordNumber, SecretKey, Signable, Signature, Stream, ValidatorPlan,
+    ValidatorPolicy, ValidatorPolicyChange,
 };
 
 /// The hash chain restarts at each multiple of this number, which bounds a [`RecordRun`](crate::RecordRun).
@@ -20,7 +20,8 @@ const MAX_LINKABLE_BODY_BYTES: usize = 255;
 /// It leaves numbers for the echo rules of 8,192 valleys, and one for the activation. Genesis files contain a record
 /// with this number, so it must never change.
 const FIRST_FOUNDING_NUMBER: u32 = u32::MAX - 8_193;
-/// The records in a genesis file. They are public, and say nothing about what the office has signed, so no party holds them.
+/// The records in a genesis file. They are public, and say nothing about what the office has signed, so no party holds
+/// them.
 pub const FOUNDING_NUMBERS: std::ops::Range<RecordNumber> = FIRST_FOUNDING_NUMBER as u64..1 << u32::BITS;
 /// The length of an urgent sealed body is a multiple of this.
 const URGENT_LENGTH_STEP: usize = 64;
@@ -109,7 +110,7 @@ impl Record {
 /// Records that phones read too.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub enum PublicRecord {
-    EnrolCharger {
+    EnrollCharger {
         charger: ChargerId,
         info: ChargerInfo,
     },
@@ -126,7 +127,7 @@ pub enum PublicRecord {
         plan: RecordNumber,
     },
     /// Enrols a charger whose log starts under `plan`: the founding validators may be gone.
-    EnrolChargerUnderPlan {
+    EnrollChargerUnderPlan {
         charger: ChargerId,
         info: ChargerInfo,
         plan: RecordNumber,
@@ -164,7 +165,8 @@ pub enum PublicRecord {
     },
     /// Each charger whose log has no plan yet is to write an entry, so that the office learns that it is running.
     RequestAnnouncements,
-    /// The treasurer's word that the founding sets of `valleys` have decided nothing. Their logs wait for another start.
+    /// The treasurer's word that the founding sets of `valleys` have decided nothing. Their logs wait for another
+    /// start.
     AnnulFoundingSets {
         valleys: Vec<String>,
     },
@@ -207,9 +209,9 @@ impl PublicRecord {
     }
 
     /// Returns the charger that the record enrols.
-    pub fn get_enrolment(&self) -> Option<(ChargerId, &ChargerInfo)> {
+    pub fn get_enrollment(&self) -> Option<(ChargerId, &ChargerInfo)> {
         match self {
-            Self::EnrolCharger { charger, info } | Self::EnrolChargerUnderPlan { charger, info, .. } => {
+            Self::EnrollCharger { charger, info } | Self::EnrollChargerUnderPlan { charger, info, .. } => {
                 Some((*charger, info))
             }
             Self::AbandonLog(abandonment) => abandonment.successor.as_ref().map(|it| (it.log, &it.info)),
@@ -238,8 +240,8 @@ pub enum PrivateRecord {
     RepaymentPolicy {
         reserve_percent: u8,
     },
-    /// The driver's debts under revoked keys that are not theirs to repay. They stay on the chargers' caps, and no longer
-    /// count against the driver's credit or limit. The highest record number stands.
+    /// The driver's debts under revoked keys that are not theirs to repay. They stay on the chargers' caps, and no
+    /// longer count against the driver's credit or limit. The highest record number stands.
     WriteOff {
         driver: DriverId,
         #[serde(with = "crate::packed_totals")]
@@ -263,8 +265,8 @@ pub enum PrivateRecord {
         driver: DriverId,
         key: PublicKey,
     },
-    /// States a change of host for a restored office. `payee_hash` is keyed, and [`Annex::office_data`] has the payee
-    /// and the effective log position. Only the office reads it.
+    /// States a change of host for a restored office. `payee_hash` is keyed, and [`RecordMetadata::office_data`] has
+    /// the payee and the effective log position. Only the office reads it.
     ChangeHost {
         charger: ChargerId,
         payee_hash: [u8; 8],
@@ -369,16 +371,21 @@ fn is_urgent_length(body_bytes: usize) -> bool {
 }
 
 /// Appends the shortest encoding of `format` to `header`.
-fn encode_annexed(header: &[u8], record: &PrivateRecord, annex: &Annex, format: LedgerFormat) -> Vec<u8> {
+fn encode_with_metadata(
+    header: &[u8],
+    record: &PrivateRecord,
+    metadata: &RecordMetadata,
+    format: LedgerFormat,
+) -> Vec<u8> {
     if format >= LedgerFormat::VERSION_3
         && let PrivateRecord::Grant(grant) = record
-        && let Some(body) = encode_top_up(grant, annex)
+        && let Some(body) = encode_top_up(grant, metadata)
         // A packed top-up cannot be padded to another length.
         && !is_urgent_length(header.len() + body.len())
     {
         return [header, &body].concat();
     }
-    [header, &encode(record), &annex.encode(record)].concat()
+    [header, &encode(record), &metadata.encode(record)].concat()
 }
 
 fn pad_body(body: &mut Vec<u8>, is_urgent: bool) {
@@ -399,27 +406,27 @@ impl RecordContent {
         Self::seal_body(number, encode(record), network, key)
     }
 
-    /// Like [`Self::new_private`], with an annex, in the shortest encoding of `format`.
-    pub fn new_annexed(
+    /// Like [`Self::new_private`], with metadata, in the shortest encoding of `format`.
+    pub fn new_with_metadata(
         number: RecordNumber,
         record: &PrivateRecord,
-        annex: &Annex,
+        metadata: &RecordMetadata,
         format: LedgerFormat,
         network: &Hash,
         key: &LedgerKey,
     ) -> Self {
-        Self::seal_body(number, encode_annexed(&[], record, annex, format), network, key)
+        Self::seal_body(number, encode_with_metadata(&[], record, metadata, format), network, key)
     }
 
-    /// Like [`Self::new_annexed`] and [`Self::set_urgency`], under the key `id`, which `keys` must have.
+    /// Like [`Self::new_with_metadata`] and [`Self::set_urgency`], under the key `id`, which `keys` must have.
     pub fn new_rekeyed(
         number: RecordNumber,
-        (record, annex): (&PrivateRecord, &Annex),
+        (record, metadata): (&PrivateRecord, &RecordMetadata),
         is_urgent: bool,
         network: &Hash,
         (keys, id): (&LedgerKeys, KeyId),
     ) -> Self {
-        let mut body = encode_annexed(&encode(&(REKEYED_TAG, id)), record, annex, LedgerFormat::VERSION_3);
+        let mut body = encode_with_metadata(&encode(&(REKEYED_TAG, id)), record, metadata, LedgerFormat::VERSION_3);
         pad_body(&mut body, is_urgent);
         let key = keys.find_record_key(id).expect("keys has the key id");
         apply_record_keystream(&key, number, network, &mut body[REKEYED_HEADER_BYTES..]);
@@ -479,16 +486,20 @@ impl RecordContent {
         }
     }
 
-    /// Like [`Self::read_private`], with the annex if there is one.
-    pub fn read_annexed(&self, network: &Hash, keys: &LedgerKeys) -> Option<(PrivateRecord, Option<Annex>)> {
+    /// Like [`Self::read_private`], with the metadata if there is one.
+    pub fn read_with_metadata(
+        &self,
+        network: &Hash,
+        keys: &LedgerKeys,
+    ) -> Option<(PrivateRecord, Option<RecordMetadata>)> {
         let body = self.decrypt_body(network, keys)?;
         if let [PACKED_TOP_UP_TAG, bytes @ ..] = &body[..] {
-            return decode_top_up(bytes).ok().map(|(grant, annex)| (PrivateRecord::Grant(grant), Some(annex)));
+            return decode_top_up(bytes).ok().map(|(grant, metadata)| (PrivateRecord::Grant(grant), Some(metadata)));
         }
         let mut reader = Reader::new(&body);
         let record = reader.read_value().ok()?;
-        let annex = Annex::decode(reader, &record).ok();
-        Some((record, annex))
+        let metadata = RecordMetadata::decode(reader, &record).ok();
+        Some((record, metadata))
     }
 
     /// Returns `None` for a public record, and for one under the founding key.
@@ -539,17 +550,22 @@ mod tests {
                 (0..).zip(&parts_wh).map(|(part, part_wh)| (ChargerId(20 * part), part_wh + index * part)).collect();
             let kind = GrantKind::TopUp { reference: [3; 8] };
             let record = PrivateRecord::Grant(Grant { driver: DriverId(index), kind, totals_wh });
-            let annex = Annex { elapsed_s: 86_400 * index, parts_wh, ..Annex::default() };
-            let content = RecordContent::new_annexed(0, &record, &annex, LedgerFormat::VERSION_3, &network, &key);
+            let metadata = RecordMetadata { elapsed_s: 86_400 * index, parts_wh, ..RecordMetadata::default() };
+            let content =
+                RecordContent::new_with_metadata(0, &record, &metadata, LedgerFormat::VERSION_3, &network, &key);
             let content = content.set_urgency(false, &network, &key);
             assert!(!content.is_urgent(), "index={index}");
             let keys = LedgerKeys::from(key.clone()).with_office_key([3; 32].into());
-            let rekeyed = RecordContent::new_rekeyed(0, (&record, &annex), false, &network, (&keys, KeyId([4; _])));
+            let rekeyed = RecordContent::new_rekeyed(0, (&record, &metadata), false, &network, (&keys, KeyId([4; _])));
             assert!(!rekeyed.is_urgent(), "index={index}");
-            assert_eq!(rekeyed.read_annexed(&network, &keys), content.read_annexed(&network, &keys), "index={index}");
             assert_eq!(
-                content.read_annexed(&network, &key.clone().into()),
-                Some((record, Some(annex))),
+                rekeyed.read_with_metadata(&network, &keys),
+                content.read_with_metadata(&network, &keys),
+                "index={index}"
+            );
+            assert_eq!(
+                content.read_with_metadata(&network, &key.clone().into()),
+                Some((record, Some(metadata))),
                 "index={index}"
             );
             lengths.push(content.body.len());

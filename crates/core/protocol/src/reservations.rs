@@ -1,7 +1,7 @@
 //! Reservations of charger indexes, by an office that cannot exclude that a copy of it enrols chargers too.
 //!
 //! A validator acknowledges a reservation only while it knows no other for that index. Two thirds of the validators
-//! therefore never acknowledge two. See `journal/index-reservations.md`.
+//! therefore never acknowledge two. See `journal/decisions/office/index-reservations.md`.
 
 use std::collections::BTreeMap;
 

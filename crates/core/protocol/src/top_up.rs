@@ -37,7 +37,7 @@ pub struct TopUpRequest {
 
 /// A sealed grant, and what it says. The wallet cannot read the record itself.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct GrantSlip {
+pub struct GrantNotification {
     pub record: Arc<Record>,
     pub parts_wh: Vec<(ChargerId, u32)>,
     /// For a replacement grant, the charger at which it cancels as much credit.
@@ -47,7 +47,7 @@ pub struct GrantSlip {
 /// A sealed record that a wallet hands to any of `chargers` before a purchase: their newest allowance, or a grant that
 /// repays an advance there.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct AllowanceSlip {
+pub struct AllowanceNotification {
     pub record: Arc<Record>,
     pub chargers: Arc<[ChargerId]>,
 }
@@ -57,8 +57,9 @@ pub struct AllowanceSlip {
 pub struct RecordSummary {
     pub record_end: RecordNumber,
     pub totals: GrantTotals,
-    /// The allowances come first: a wallet of release 0.4.0 hands over only the first slip that names a charger.
-    pub allowances: Vec<AllowanceSlip>,
+    /// The allowances come first: a wallet of release 0.4.0 hands over only the first notification that names a
+    /// charger.
+    pub allowances: Vec<AllowanceNotification>,
     /// The office repays advances from a reserve, so top-up requests need not.
     pub has_reserve: bool,
 }
@@ -85,8 +86,9 @@ pub struct WalletUpdate {
     pub key_record: Option<Arc<Record>>,
     /// Whether the account has had another key before.
     pub is_replacement: bool,
-    /// In ascending order of record number. A slip without parts may hold a public record about a charger with credit.
-    pub grants: Vec<GrantSlip>,
+    /// In ascending order of record number. A notification without parts may hold a public record about a charger with
+    /// credit.
+    pub grants: Vec<GrantNotification>,
     /// The driver's accounts in the office's replica.
     pub rows: AccountRows,
     /// `None` in an answer of format version 1, or to a revoked key.
@@ -95,8 +97,8 @@ pub struct WalletUpdate {
     pub unavailable: UnavailableChargers,
     /// The office's signature of [`Self::get_signed_fields`]. `None` from an office of release 0.3.0 or earlier.
     pub signature: Option<Signature>,
-    /// The public records that enrol and name the successors of retiring chargers, or withdraw a successor, and those that
-    /// announce outages. Each has its own signature.
+    /// The public records that enrol and name the successors of retiring chargers, or withdraw a successor, and those
+    /// that announce outages. Each has its own signature.
     pub successor_records: Vec<Arc<Record>>,
 }
 

@@ -1,5 +1,5 @@
 //! The recent transfers and transfer requests that leave a valley. A checkpoint commits to that list, so a charger that
-//! holds none of the valley's entries can take them in. See `journal/certified-transfers.md`.
+//! holds none of the valley's entries can take them in. See `journal/decisions/agreement/certified-transfers.md`.
 
 use std::sync::Arc;
 

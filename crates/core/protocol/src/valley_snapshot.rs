@@ -1,4 +1,4 @@
-//! What a checkpoint says of its valley's snapshot. See `journal/snapshots-and-pruning.md`.
+//! What a checkpoint says of its valley's snapshot. See `journal/decisions/charger/snapshots-and-pruning.md`.
 
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +24,8 @@ pub struct SnapshotScope {
 }
 
 impl SnapshotScope {
-    /// Returns where the snapshot has the state of a log with the final `length`: at the start of its last block. A node
-    /// holds only whole blocks and a tip with a signed head, so it needs that block anyway.
+    /// Returns where the snapshot has the state of a log with the final `length`: at the start of its last block. A
+    /// node holds only whole blocks and a tip with a signed head, so it needs that block anyway.
     pub fn compute_start(length: u32) -> u32 {
         length.saturating_sub(1) / BLOCK_LENGTH * BLOCK_LENGTH
     }

@@ -53,7 +53,7 @@ pub struct GenesisFile {
     pub genesis: Genesis,
     /// Chargers enrolled since genesis, so that a quorum set can name them even when the data directory is empty,
     /// and the records that change validators.
-    pub enrolments: Vec<Arc<Record>>,
+    pub enrollments: Vec<Arc<Record>>,
 }
 
 impl PortableFile for GenesisFile {
@@ -65,7 +65,7 @@ impl<T: PortableFile> FileFormat for T {}
 
 impl GenesisFile {
     pub fn extract_roster(&self) -> RosterFile {
-        RosterFile { roster: self.genesis.roster.clone(), enrolments: self.enrolments.clone() }
+        RosterFile { roster: self.genesis.roster.clone(), enrollments: self.enrollments.clone() }
     }
 
     /// Decrypts the opening balances with the ledger key of `identity`.
@@ -156,7 +156,8 @@ impl<'a> FrameReader<'a> {
         Ok(Self { path, input, version, offset: header.len() as u64 })
     }
 
-    /// Checks the next frame without keeping it in memory. Returns the file, and the range of that frame's payload in it.
+    /// Checks the next frame without keeping it in memory. Returns the file, and the range of that frame's payload in
+    /// it.
     pub(crate) fn locate_payload(mut self) -> Result<(File, Range<u64>), RuntimeError> {
         let length = check_frame(&mut self.input).map_err(RuntimeError::from_io(self.path))?;
         let length = length.map_err(|error| report_corruption(self.path, self.offset, &error))?;

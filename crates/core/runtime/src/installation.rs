@@ -1,7 +1,8 @@
 //! What passes between a machine and the office at an installation. Neither file holds a secret in the clear.
 //!
-//! The machine draws a [`MachineSecret`], and sends its public half. The office seals a charger's identity to exactly one
-//! such request, and the machine erases the secret once it has the identity. See `journal/installation.md`.
+//! The machine draws a [`MachineSecret`], and sends its public half. The office seals a charger's identity to exactly
+//! one such request, and the machine erases the secret once it has the identity. See
+//! `journal/decisions/charger/installation.md`.
 
 #![expect(deprecated, reason = "a post-quantum recipient has about 2,000 characters, which nobody can dictate")]
 
@@ -72,7 +73,8 @@ impl InstallationRequest {
         bytes.expect("a recipient is 32 bytes in Bech32")
     }
 
-    /// Returns 64 bits of the key's hash. The machine shows them only on its screen, so they do not travel with the file.
+    /// Returns 64 bits of the key's hash. The machine shows them only on its screen, so they do not travel with the
+    /// file.
     pub fn format_check_code(&self) -> String {
         let hash = blake3::derive_key("cowbridge request check code v1", &self.get_key());
         Vec::from_iter(hash[..8].chunks(2).map(hex::encode_upper)).join("-")
@@ -196,7 +198,8 @@ impl InstallationFile {
             && roster.office_key.verify(&identity.network, &self.0.value, &self.0.signature)
     }
 
-    /// Returns the answer to `request` among `paths`, whatever its name. A damaged file is an error only if none is found.
+    /// Returns the answer to `request` among `paths`, whatever its name. A damaged file is an error only if none is
+    /// found.
     pub fn find_answer(
         paths: &[PathBuf],
         request: &InstallationRequest,

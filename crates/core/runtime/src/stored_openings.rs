@@ -45,8 +45,8 @@ impl StoredOpenings {
             }
         };
         let (offset, end) = (payload.start + openings.start, payload.start + openings.end);
-        let enrolments = decode(&read_bytes(end, u64::MAX)?).map_err(reject)?;
-        let directory = build_own_directory(&RosterFile { roster, enrolments }, identity)?;
+        let enrollments = decode(&read_bytes(end, u64::MAX)?).map_err(reject)?;
+        let directory = build_own_directory(&RosterFile { roster, enrollments }, identity)?;
         let mut read_result = Ok(());
         let chunks = (offset..end).step_by(CHUNK_BYTES as usize).map_while(|start| {
             read_bytes(start, CHUNK_BYTES.min(end - start)).map_err(|error| read_result = Err(error)).ok()
@@ -87,9 +87,10 @@ mod tests {
         let openings = Openings((0..2_001).map(create_member).collect());
         let charger = ChargerInfo { name: "C".into(), key, valley: "V".into(), position: None, daily_sessions: 0.0 };
         let genesis = Genesis::new(key, 0, vec![charger; 2_000], &openings, &ledger_key);
-        let genesis_file = GenesisFile { genesis, enrolments: Vec::new() };
+        let genesis_file = GenesisFile { genesis, enrollments: Vec::new() };
         let network = *genesis_file.extract_roster().build_directory().unwrap().get_network();
-        let identity = Identity { network, peer: Peer::Charger(ChargerId(0)), secret_key, ledger_key, enrolment: None };
+        let identity =
+            Identity { network, peer: Peer::Charger(ChargerId(0)), secret_key, ledger_key, enrollment: None };
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("genesis");
         genesis_file.write(&path).unwrap();

@@ -1,4 +1,5 @@
-//! What a road that may close demands of a plan, and what its closure does to one. See `journal/closed-roads.md`.
+//! What a road that may close demands of a plan, and what its closure does to one. See
+//! `journal/decisions/validators/closed-roads.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

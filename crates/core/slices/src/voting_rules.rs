@@ -10,7 +10,8 @@ pub enum VotingRules {
     #[default]
     OnEchoes,
     /// Votes on sight, with fast quorums. Without a fast quorum it takes one exchange fewer than an echo rule, but a
-    /// few silent validators prevent one. It suits a region whose roads are often closed (`journal/echo-rule.md`).
+    /// few silent validators prevent one. It suits a region whose roads are often closed
+    /// (`journal/decisions/agreement/echo-rule.md`).
     OnSight,
     /// Votes on sight, without fast quorums.
     TwoExchanges,

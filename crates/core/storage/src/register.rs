@@ -1,7 +1,8 @@
-//! How a [`FileDisk`](crate::FileDisk) stores a register: two slot files, and a pointer file that names the current one.
+//! How a [`FileDisk`](crate::FileDisk) stores a register: two slot files, and a pointer file that names the current
+//! one.
 //!
 //! A write overwrites the other slot, syncs it, then overwrites the pointer and syncs that. Neither step allocates or
-//! renames, so neither waits for the file system's journal (`journal/storage.md`).
+//! renames, so neither waits for the file system's journal (`journal/decisions/charger/storage.md`).
 //!
 //! Invariant: a read never returns the older slot. Choosing the newest *valid* slot would turn a flipped bit into a
 //! rollback, so a read uses the slot that the pointer names. If the pointer is torn or damaged, it uses the slot with

@@ -27,7 +27,7 @@ impl RecordRanges {
 /// What an unnamed charger lacked after an upload. A phone reports it at its next stops, and those repeat it to their
 /// visitors, which can then bring the data on their first visit. It is unsigned, so it directs only spare bytes.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Shortfall {
+pub struct MissingDataReport {
     pub records: RecordRanges,
     /// Each with the length that the charger held.
     pub logs: Vec<(ChargerId, u32)>,
@@ -35,7 +35,7 @@ pub struct Shortfall {
     pub evicted_end: RecordNumber,
 }
 
-impl Shortfall {
+impl MissingDataReport {
     pub fn is_empty(&self) -> bool {
         self.records.0.is_empty() && self.logs.is_empty()
     }

@@ -56,8 +56,8 @@ pub use checkpoints::{
 };
 pub use evidence::{AccusationClass, EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT};
 pub use history::{
-    MAX_SHORTFALL_LOG_COUNT, MAX_SHORTFALL_RUN_COUNT, RecordRanges, RecordRequest, Shortfall, compute_public_digest,
-    list_public_numbers,
+    MAX_SHORTFALL_LOG_COUNT, MAX_SHORTFALL_RUN_COUNT, MissingDataReport, RecordRanges, RecordRequest,
+    compute_public_digest, list_public_numbers,
 };
 pub use key_pages::{
     KeyDelivery, KeyPageCache, KeyPageOrder, KeyPosition, MAX_KEY_POSITION_COUNT, SignedKeyPage, measure_key_page,
@@ -80,8 +80,8 @@ pub use snapshot_exchange::{
 pub use statement_cache::{Insertion, StatementCache, StatementPosition};
 pub use statement_queue::StatementQueue;
 pub use summary::{
-    BlockRun, MAX_OUT_OF_ORDER_BLOCK_COUNT, MAX_OUT_OF_ORDER_LEAD, MAX_PRIORITY_LOG_COUNT, Need, RecordSet, Salt,
-    Summary, WireSummary, limit_record_runs,
+    BlockRun, EntryRequest, MAX_OUT_OF_ORDER_BLOCK_COUNT, MAX_OUT_OF_ORDER_LEAD, MAX_PRIORITY_LOG_COUNT, RecordSet,
+    Salt, Summary, WireSummary, limit_record_runs,
 };
 pub use summary_scope::{Listing, SummaryScope};
 pub use tolerance::{check_invalid_signature_count, tolerate_unknown_charger, verify_statements};

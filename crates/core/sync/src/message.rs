@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountQuery, AccountReport, CheckpointPosition, CheckpointUpdate, Customer, EvidencePosition, Item, KeyDelivery,
-    KeyPosition, Offer, OrderResult, Payment, RecordRequest, Refusal, ReleaseInventory, Salt, Shortfall,
+    KeyPosition, MissingDataReport, Offer, OrderResult, Payment, RecordRequest, Refusal, ReleaseInventory, Salt,
     TransferUpdate, WireSummary,
 };
 
@@ -38,7 +38,7 @@ impl Signable for LinkBinding {
 pub struct Hello {
     pub peer: Peer,
     /// The enrolment of a charger that joined after genesis, for phones that have not heard of it.
-    pub enrolment: Option<Arc<Record>>,
+    pub enrollment: Option<Arc<Record>>,
     pub signature: Signature,
     pub salt: Salt,
 }
@@ -50,8 +50,8 @@ pub enum ReceiptStatus {
     Final,
     /// The replica disagrees with the receipt, and the charger asks for it as evidence.
     Disputed,
-    /// The issuer is retired, and the payment is not final, so the treasurer decides it. A phone concludes this from its
-    /// records; no charger sends it.
+    /// The issuer is retired, and the payment is not final, so the treasurer decides it. A phone concludes this from
+    /// its records; no charger sends it.
     Late,
 }
 
@@ -85,8 +85,8 @@ pub enum Message {
     SignedPayment(Signed<SingleUsePayment>),
     AccountQuery(Box<AccountQuery>),
     AccountReport(Box<AccountReport>),
-    /// A statement coded against the earlier ones of its flight. [`Link::receive`](crate::Link::receive) returns it as a
-    /// `Statement`.
+    /// A statement coded against the earlier ones of its flight. [`Link::receive`](crate::Link::receive) returns it as
+    /// a `Statement`.
     CodedStatement(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Precedes the summary, unless it would be empty. See [`Summary::keys`](crate::Summary::keys).
     KeyPositions(Vec<KeyPosition>),
@@ -95,15 +95,16 @@ pub enum Message {
     ReleaseInventory(ReleaseInventory),
     ReleasePiece(Arc<ReleasePiece>),
     /// Precedes the summary of either end, unless it would be empty.
-    Shortfall(Shortfall),
+    MissingDataReport(MissingDataReport),
     /// Precedes the phone's summary, unless it would be empty.
     RecordRequest(RecordRequest),
     /// Like the `Segments` before a receipt, for a lost one. It precedes the `Offer` or `Receipt` that holds it.
     ReissuedSegments(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// The sequence numbers of sessions to stop besides [`AccountQuery::stop`]. It precedes that query, and has no answer.
+    /// The sequence numbers of sessions to stop besides [`AccountQuery::stop`]. It precedes that query, and has no
+    /// answer.
     Stops(Vec<u32>),
-    /// From a phone, in place of the `Shortfall` of a [busy](crate::Summary::is_busy) charger.
-    TransientShortfall(Shortfall),
+    /// From a phone, in place of the `MissingDataReport` of a [busy](crate::Summary::is_busy) charger.
+    TransientMissingDataReport(MissingDataReport),
     /// Precedes the summary of a charger that writes format 4, and then that of the phone, unless it would be empty.
     CheckpointPositions(Vec<CheckpointPosition>),
     Checkpoint(CheckpointUpdate),
@@ -194,8 +195,8 @@ impl Message {
             | Self::KeyPositions(_)
             | Self::SparseKeyPositions(_)
             | Self::FollowedValleys(_)
-            | Self::Shortfall(_)
-            | Self::TransientShortfall(_)
+            | Self::MissingDataReport(_)
+            | Self::TransientMissingDataReport(_)
             | Self::SnapshotRequests(_)
             | Self::RecordRequest(_) => Item::Summary,
             Self::Statement(_) | Self::CodedStatement(_) => Item::Statements,

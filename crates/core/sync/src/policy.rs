@@ -1,5 +1,5 @@
 //! The table of priorities and shares by which a contact's window is divided. Fields are in the order of sending.
-//! `journal/regional-gossip.md` has what the removal of each rule costs.
+//! `journal/decisions/gossip/regional-gossip.md` has what the removal of each rule costs.
 
 use crate::Summary;
 
@@ -29,8 +29,8 @@ impl Share {
 pub struct Limits {
     /// Larger evidence waits for bytes that nothing else needs.
     pub evidence: Share,
-    /// Statements that the charger of the contact does not request itself, which anyone can claim that another does, and
-    /// those that are much larger than the others.
+    /// Statements that the charger of the contact does not request itself, which anyone can claim that another does,
+    /// and those that are much larger than the others.
     pub unusual_statements: Share,
     /// Revocations, allowances and public records, which only the office can sign.
     pub urgent_records: Share,
@@ -91,8 +91,8 @@ pub struct DownloadPolicy {
     pub latest_records: Share,
     pub requested_records: Share,
     pub branches: Share,
-    /// Of the window, if the charger holds distant valleys as certified. The latest arrivals go first, and their transfer lists
-    /// get a share of their own. Otherwise checkpoints get [`Limits::checkpoints`].
+    /// Of the window, if the charger holds distant valleys as certified. The latest arrivals go first, and their
+    /// transfer lists get a share of their own. Otherwise checkpoints get [`Limits::checkpoints`].
     pub certificates: Option<Share>,
     /// Of the window, likewise. The validators of those valleys still have to reach the office.
     pub distant_statements: Option<Share>,
@@ -130,8 +130,8 @@ impl DownloadPolicy {
         further_records: None,
         requested_log: Share::new(1, 3),
     };
-    /// A phone would otherwise carry nearly all records, but only a quarter of the entries and statements. Records can be
-    /// slower: they need one trip where finality needs two. See `journal/download-order.md`.
+    /// A phone would otherwise carry nearly all records, but only a quarter of the entries and statements. Records can
+    /// be slower: they need one trip where finality needs two. See `journal/decisions/gossip/download-order.md`.
     const SHORT_WINDOW: Self = Self {
         prefers_local_records: true,
         latest_records: Share::new(1, 24),
@@ -142,8 +142,8 @@ impl DownloadPolicy {
     /// About what a phone with three contacts a day needs to keep up with busy logs.
     const MIN_USUAL_BYTES_PER_LOG: usize = 400;
 
-    /// A window is *short* if it is less than the `daily_bytes` that arrive at the charger, unless those are a burst: when a road
-    /// reopens, records are as urgent as entries.
+    /// A window is *short* if it is less than the `daily_bytes` that arrive at the charger, unless those are a burst:
+    /// when a road reopens, records are as urgent as entries.
     pub fn select(phone: &Summary, window_bytes: usize, log_count: usize, daily_bytes: usize) -> Self {
         let is_short = window_bytes < daily_bytes.min(log_count * Self::MIN_USUAL_BYTES_PER_LOG);
         let policy = if is_short { Self::SHORT_WINDOW } else { Self::USUAL };
@@ -154,7 +154,8 @@ impl DownloadPolicy {
         Self { requested_records: Share::new(1, 4), latest_updates: Share::new(5, 8), ..policy }
     }
 
-    /// Returns the policy of a charger that holds distant valleys as certified. See `journal/distant-valleys.md`.
+    /// Returns the policy of a charger that holds distant valleys as certified. See
+    /// `journal/decisions/gossip/distant-valleys.md`.
     pub fn with_distant_valleys(self) -> Self {
         Self {
             prefers_local_records: true,
@@ -168,7 +169,8 @@ impl DownloadPolicy {
     }
 }
 
-/// Unless it names the window, a share is of the bytes that are left at its turn. What exceeds its share follows the entries.
+/// Unless it names the window, a share is of the bytes that are left at its turn. What exceeds its share follows the
+/// entries.
 #[derive(Clone, Copy)]
 pub struct UploadPolicy {
     /// The download keeps this share of the window, so that every charger gets its own entries out.
@@ -201,7 +203,8 @@ impl UploadPolicy {
         accused_entries: Share::new(3, 4),
         distant_statements: None,
     };
-    /// Such a charger has little to pass on, and may see no other phone for days. See `journal/quiet-chargers.md`.
+    /// Such a charger has little to pass on, and may see no other phone for days. See
+    /// `journal/decisions/gossip/quiet-chargers.md`.
     const LOW_TRAFFIC: Self = Self {
         download_reserve: Share::new(1, 64),
         min_bundled_lead_minutes: Some(12 * 60),
@@ -210,8 +213,8 @@ impl UploadPolicy {
     };
     /// For a low-traffic charger that is more than a window behind.
     const BANDWIDTH_LIMITED_RESERVE: Share = Share::new(1, 256);
-    /// The limit keeps a charger that is overloaded for good applying entries, and not only finalizing them. One that names
-    /// its valleys needs none: it then follows fewer, and records precede the entries of the others.
+    /// The limit keeps a charger that is overloaded for good applying entries, and not only finalizing them. One that
+    /// names its valleys needs none: it then follows fewer, and records precede the entries of the others.
     const DEFERRED_RECORDS: Share = Share::new(3, 2);
     /// A busy charger names its valleys only if it holds distant ones as certified.
     const DISTANT_STATEMENTS: Share = Share::new(1, 8);

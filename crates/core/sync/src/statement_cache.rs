@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, MAX_CHARGER_COUNT, Proof, Scope, Side, Statement, prefetch_value};
+use cowbridge_protocol::{ChargerId, MAX_CHARGER_COUNT, Proof, Scope, Statement, VotePhase, prefetch_value};
 use serde::{Deserialize, Serialize};
 
 use crate::Salt;
@@ -21,8 +21,8 @@ const RELAYED_BYTES_PER_LOG: usize = 1_152;
 const MIN_RELAYED_BYTES: usize = 2 << 20;
 /// See [`StatementPosition::request_distant_signer`].
 const DISTANT_INTEREST_AGE_HOURS: u16 = 1;
-/// Newer statements could displace the same signers for good. So ranges of this many signers are exempt in rotation, each
-/// for long enough to cross the network.
+/// Newer statements could displace the same signers for good. So ranges of this many signers are exempt in rotation,
+/// each for long enough to cross the network.
 const EXEMPT_SIGNER_COUNT: u32 = 64;
 const EXEMPTION_PERIOD_S: i64 = 4 * 24 * HOUR_S;
 /// A statement is oversized if it exceeds both this multiple of the median and this many bytes.
@@ -54,7 +54,8 @@ impl StatementPosition {
         Self { signer, ..Self::default() }
     }
 
-    /// The same for a validator of a valley that the charger holds as certified. It only relays the statement to the office.
+    /// The same for a validator of a valley that the charger holds as certified. It only relays the statement to the
+    /// office.
     pub fn request_distant_signer(signer: ChargerId) -> Self {
         Self { signer, interest_age_hours: DISTANT_INTEREST_AGE_HOURS, ..Self::default() }
     }
@@ -64,7 +65,8 @@ impl StatementPosition {
         self.interest_age_hours == DISTANT_INTEREST_AGE_HOURS
     }
 
-    /// Removes the requests of distant signers from `positions`, and returns them as usual ones, for a flight of their own.
+    /// Removes the requests of distant signers from `positions`, and returns them as usual ones, for a flight of their
+    /// own.
     pub fn extract_distant_signers(positions: &mut Vec<Self>) -> Vec<Self> {
         let distant = positions.extract_if(.., |position| position.is_distant());
         distant.map(|position| Self { interest_age_hours: 0, ..position }).collect()
@@ -111,11 +113,11 @@ fn compute_fingerprint(statement: &Statement, salt: &Salt) -> u8 {
 }
 
 fn has_same_claims(left: &Statement, right: &Statement) -> bool {
-    let has_same_lengths = |side| {
-        let lengths = left.list_sections().flat_map(|section| section.list_lengths(side));
-        lengths.eq(right.list_sections().flat_map(|section| section.list_lengths(side)))
+    let has_same_lengths = |phase| {
+        let lengths = left.list_sections().flat_map(|section| section.list_lengths(phase));
+        lengths.eq(right.list_sections().flat_map(|section| section.list_lengths(phase)))
     };
-    Side::ALL.into_iter().all(has_same_lengths) && left.list_singles() == right.list_singles()
+    VotePhase::ALL.into_iter().all(has_same_lengths) && left.list_singles() == right.list_singles()
 }
 
 impl StatementCache {
@@ -252,8 +254,8 @@ impl StatementCache {
         }
     }
 
-    /// Removes the `positions` whose statement has the claims of the cached one, and is less than three days older. An idle
-    /// validator signs once a day, and every party would verify that.
+    /// Removes the `positions` whose statement has the claims of the cached one, and is less than three days older. An
+    /// idle validator signs once a day, and every party would verify that.
     pub fn remove_repeated_claims(&self, positions: &mut Vec<StatementPosition>) {
         positions.retain(|position| {
             let slot = self.find_index(position.signer, position.scope).ok().map(|index| &self.slots[index]);
@@ -268,7 +270,7 @@ impl StatementCache {
 
     /// Lists the statements that a peer with `positions` lacks, each with its lead in minutes: the most recently
     /// requested first, and of those the ones that gain most per byte.
-    pub fn plan_flight(
+    pub fn select_statement_batch(
         &self,
         positions: &[StatementPosition],
         salt: &Salt,
@@ -279,9 +281,9 @@ impl StatementCache {
         self.plan_ranked_flight(positions, salt, window_bytes, compute_rank)
     }
 
-    /// Like [`Self::plan_flight`], for a phone that passes them on. The next charger is likeliest to lack the
-    /// statements that arrived here last, so the rank is the lead times the signer's weight, divided by the time since the
-    /// arrival. See `journal/download-order.md`.
+    /// Like [`Self::select_statement_batch`], for a phone that passes them on. The next charger is likeliest to lack
+    /// the statements that arrived here last, so the rank is the lead times the signer's weight, divided by the time
+    /// since the arrival. See `journal/decisions/gossip/download-order.md`.
     pub fn plan_download_flight(
         &self,
         positions: &[StatementPosition],

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use cowbridge_protocol::{
-    ChargerId, Directory, FlightRecorder, Side, Statement, StatementEncoder, ValleyIndex, Valleys,
+    ChargerId, Directory, FlightRecorder, Statement, StatementEncoder, ValleyIndex, Valleys, VotePhase,
 };
 
 use crate::{CertifiedValleys, Sender};
@@ -22,7 +22,7 @@ pub struct StatementQueue<'s> {
 }
 
 impl<'s> StatementQueue<'s> {
-    /// `flight` is the result of [`StatementCache::plan_flight`](crate::StatementCache::plan_flight).
+    /// `flight` is the result of [`StatementCache::select_statement_batch`](crate::StatementCache::plan_flight).
     pub fn new(flight: Vec<(u32, &'s Arc<Statement>)>, budget_bytes: usize) -> Self {
         Self {
             flight: flight.into_iter().map(Some).collect(),
@@ -74,9 +74,9 @@ impl<'s> StatementQueue<'s> {
         self.send_selected(sender, kept_bytes, |_, _| true);
     }
 
-    /// Sends the statements that cover `valley` and have a lead of `min_lead_minutes`, as far as the budget allows. With
-    /// `peer_lengths`, it sends only those whose accepts in `valley` the peer can verify with that much of each log. A log
-    /// that floods or forks is listed singly, so it holds no statement back.
+    /// Sends the statements that cover `valley` and have a lead of `min_lead_minutes`, as far as the budget allows.
+    /// With `peer_lengths`, it sends only those whose accepts in `valley` the peer can verify with that much of each
+    /// log. A log that floods or forks is listed singly, so it holds no statement back.
     pub fn send_valley(
         &mut self,
         sender: &mut Sender,
@@ -90,7 +90,7 @@ impl<'s> StatementQueue<'s> {
         self.send_selected(sender, 0, |lead_minutes, statement| {
             let mut sections = statement.list_valley_sections(valleys, valley);
             lead_minutes >= min_lead_minutes
-                && sections.any(|section| section.list_digested(Side::Accepted).all(is_held))
+                && sections.any(|section| section.list_digested(VotePhase::Accepted).all(is_held))
         });
     }
 

@@ -19,8 +19,8 @@ const MAX_RECORD_RUN_COUNT: usize = 4_096;
 
 /// A full window of entries without authorizations, and about 17 MB of memory.
 pub const MAX_OUT_OF_ORDER_BLOCK_COUNT: usize = 4_096;
-/// How far an out-of-order block may end beyond the claimed length. A bandwidth-limited charger's statements are up to a
-/// week old, and a Byzantine node can fill only 16 slots with its own log.
+/// How far an out-of-order block may end beyond the claimed length. A bandwidth-limited charger's statements are up to
+/// a week old, and a Byzantine node can fill only 16 slots with its own log.
 pub const MAX_OUT_OF_ORDER_LEAD: u32 = 1_024;
 pub const MAX_PRIORITY_LOG_COUNT: usize = 8;
 /// The tag of [`Summary::defers_records`] among the extensions.
@@ -64,7 +64,7 @@ impl Salt {
 
 /// Entries that a phone fetches for a charger that lagged at an earlier visit.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Need {
+pub struct EntryRequest {
     pub log: ChargerId,
     pub start: u32,
     pub entry_count: u32,
@@ -105,7 +105,7 @@ pub struct Summary {
     /// From a phone: where, in 256ths of all valleys, those start that it prefers when it cannot carry all.
     pub partition: u8,
     /// From a phone, most urgent first.
-    pub needs: Vec<Need>,
+    pub needs: Vec<EntryRequest>,
     /// From a phone.
     pub needed_records: RecordSet,
     /// It travels in a message of its own, because it exceeds the limit of the extensions.
@@ -137,14 +137,14 @@ pub struct WireSummary {
     pub out_of_order_blocks: Vec<BlockRun>,
     pub is_low_traffic: bool,
     pub partition: u8,
-    pub needs: Vec<Need>,
+    pub needs: Vec<EntryRequest>,
     pub needed_records: Vec<(u64, u64)>,
     pub extensions: Extensions,
 }
 
-/// Returns the `held` records as a summary lists them. If they have too many runs, it fills all gaps but the newest ones
-/// and a range of older ones that `salt` selects, so that each missing record is requested at some contacts. Omitting runs
-/// instead would make peers send those again at every contact, ahead of all later records.
+/// Returns the `held` records as a summary lists them. If they have too many runs, it fills all gaps but the newest
+/// ones and a range of older ones that `salt` selects, so that each missing record is requested at some contacts.
+/// Omitting runs instead would make peers send those again at every contact, ahead of all later records.
 pub fn limit_record_runs(mut held: RecordSet, salt: &Salt) -> RecordSet {
     if let Some(excess_count @ 1..) = held.len().checked_sub(MAX_RECORD_RUN_COUNT) {
         let gaps = held.iter().zip(held.iter().skip(1)).map(|(run, next)| run.end..next.start);
@@ -210,7 +210,8 @@ impl Summary {
         self
     }
 
-    /// For a phone that answers this summary: returns `describe_log` of each log whose position crosses the link, indexed by log.
+    /// For a phone that answers this summary: returns `describe_log` of each log whose position crosses the link,
+    /// indexed by log.
     pub fn map_listed_logs(&self, describe_log: impl Fn((ChargerId, &LogPosition)) -> LogPosition) -> Vec<LogPosition> {
         let Some(listing) = &self.listing else { return ChargerId::enumerate(&self.logs).map(describe_log).collect() };
         let listed_logs = listing.logs.list_logs();

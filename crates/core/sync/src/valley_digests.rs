@@ -1,8 +1,8 @@
-//! Finds the valleys in which the two ends differ, so that their summaries can omit the others. The charger sends one digest
-//! per group of valleys, and the phone answers with one per valley of the groups that differ.
+//! Finds the valleys in which the two ends differ, so that their summaries can omit the others. The charger sends one
+//! digest per group of valleys, and the phone answers with one per valley of the groups that differ.
 //!
-//! A digest is a sum of terms that the contact's salt keys, so a third party cannot choose a collision. One by chance only
-//! delays a difference until the next contact. See `journal/valley-digests.md`.
+//! A digest is a sum of terms that the contact's salt keys, so a third party cannot choose a collision. One by chance
+//! only delays a difference until the next contact. See `journal/decisions/gossip/valley-digests.md`.
 
 use cowbridge_protocol::codec::{append_encoding, require_range};
 use cowbridge_protocol::{ChargerId, DecodeError, ValleyIndex, Valleys};
@@ -99,8 +99,8 @@ impl ValleySums {
 }
 
 impl ValleyDigests {
-    /// Of a log's position only the end and the fingerprint count. An empty log counts for nothing, so the ends need not know
-    /// the same chargers.
+    /// Of a log's position only the end and the fingerprint count. An empty log counts for nothing, so the ends need
+    /// not know the same chargers.
     pub fn new(
         valleys: &Valleys,
         salt: &Salt,
@@ -136,7 +136,8 @@ impl ValleyDigests {
         digests
     }
 
-    /// The shift makes the term nonlinear. Linear terms would let the differences of several logs cancel under every salt.
+    /// The shift makes the term nonlinear. Linear terms would let the differences of several logs cancel under every
+    /// salt.
     #[inline]
     fn hash_word(&self, word: u128) -> u64 {
         let [addend, multiplier] = self.keys;

@@ -7,7 +7,7 @@ use cowbridge_runtime::RequestFile;
 use cowbridge_treasury::{DAY_S, Invitations, Members, PhoneInvitations, Projections, SharedBalances, TreasuryError};
 use serde::{Deserialize, Serialize};
 
-use crate::invitations::identify_enrolment;
+use crate::invitations::identify_enrollment;
 use crate::money::check_text;
 use crate::{
     AccountChange, Bookkeeper, Collection, Command, Context, DeskTopUp, ErrorKind, OfficeService, ServiceError, TopUps,
@@ -152,7 +152,8 @@ pub(crate) fn require_recovery_code(books: &Bookkeeper, key: PublicKey, code_has
 pub struct RotateKey {
     pub old_key: PublicKey,
     pub new_key: PublicKey,
-    /// From [`hash_code`](crate::invitations::hash_code). Requests are logged, so this one does not hold the code itself.
+    /// From [`hash_code`](crate::invitations::hash_code). Requests are logged, so this one does not hold the code
+    /// itself.
     pub recovery_code_hash: String,
 }
 
@@ -171,12 +172,13 @@ impl Command for RotateKey {
         );
         AccountKeys::new(&mut books.office).rotate_key(driver, self.new_key, *time)?;
         Invitations::new(&books.treasury).insert_recovery_code(self.new_key, &self.recovery_code_hash)?;
-        books.store_rotated_key(driver, &identify_enrolment(&books.office, driver)?, *time)?;
+        books.store_rotated_key(driver, &identify_enrollment(&books.office, driver)?, *time)?;
         Ok(driver)
     }
 }
 
-/// Revokes one phone or all of a member's, with their invitations. Its dry run also gives the exposure of [`ReplacePhone`].
+/// Revokes one phone or all of a member's, with their invitations. Its dry run also gives the exposure of
+/// [`ReplacePhone`].
 #[derive(Deserialize, Serialize)]
 pub struct Block {
     pub member: String,

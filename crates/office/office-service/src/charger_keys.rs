@@ -22,7 +22,8 @@ use crate::{Command, Context};
 /// The issued identities, which only their machines can read, so that a lost answer can be written again.
 pub(crate) const ISSUED_DIRECTORY: &str = "issued";
 
-/// A reservation that is not accepted by then is signed anew: a validator that stored it under release 0.3.0 never reads it.
+/// A reservation that is not accepted by then is signed anew: a validator that stored it under release 0.3.0 never
+/// reads it.
 const RESERVATION_RENEWAL_S: u64 = 7 * 86_400;
 
 /// Seals the charger's key to the machine of `request`. Repeating it with the same request returns an equivalent file.
@@ -36,7 +37,8 @@ pub struct EnrollCharger {
     pub position: Option<(f32, f32)>,
     /// The caller's word that no lost copy of the office has issued this founding charger's key.
     pub is_never_issued: bool,
-    /// The caller's word that no other copy of the office enrols chargers, or has enrolled any that this one does not know.
+    /// The caller's word that no other copy of the office enrols chargers, or has enrolled any that this one does not
+    /// know.
     pub is_only_office: bool,
 }
 
@@ -142,7 +144,8 @@ impl<'a, 'b> KeyIssuer<'a, 'b> {
         statuses.filter(|status| status.is_accepted() || is_recent(status)).max_by_key(ReservationStatus::is_accepted)
     }
 
-    /// Returns the key of this request's accepted reservation. If there is no open one, it signs one, which outlasts the error.
+    /// Returns the key of this request's accepted reservation. If there is no open one, it signs one, which outlasts
+    /// the error.
     fn require_reservation(&mut self) -> anyhow::Result<PublicKey> {
         if self.find_reservation().is_none() {
             let (key, machine_key) = (self.context.directory.create_charger_key()?, self.request.get_key());
@@ -153,7 +156,7 @@ impl<'a, 'b> KeyIssuer<'a, 'b> {
         let ReservationStatus { reservation, acknowledgement_count, required_count } = status;
         ensure!(
             status.is_accepted(),
-            OfficeError::EnrolmentNotAccepted { charger: reservation.charger, acknowledgement_count, required_count }
+            OfficeError::EnrollmentNotAccepted { charger: reservation.charger, acknowledgement_count, required_count }
         );
         Ok(reservation.key)
     }
@@ -181,13 +184,10 @@ impl<'a, 'b> KeyIssuer<'a, 'b> {
     /// Makes this request the only one that can get the key.
     fn record_issue(&mut self, charger: ChargerId, is_never_issued: bool) -> anyhow::Result<()> {
         let (name, has_key) = (self.get_directory().format_charger(charger), self.get_key_path(charger)?.exists());
-        let is_founding = self.get_directory().get_enrolment(charger).is_none();
+        let is_founding = self.get_directory().get_enrollment(charger).is_none();
         let (office, time) = (&mut self.context.books.office, self.context.time);
         KeyIssues::new(office).require_unissued_key(charger)?;
-        ensure!(
-            office.get_node().is_in_good_standing(charger),
-            "charger {name:?} is retired; use `office replace-charger`"
-        );
+        ensure!(office.get_node().is_active(charger), "charger {name:?} is retired; use `office replace-charger`");
         ensure!(
             has_key,
             "the key of charger {name:?} has already been issued, or the restored backup is from a release before 0.3.0 \
@@ -211,7 +211,7 @@ impl<'a, 'b> KeyIssuer<'a, 'b> {
             let identity = Identity {
                 peer: Peer::Charger(charger),
                 secret_key: UnissuedKey::read(&key_path)?.0,
-                enrolment: self.get_directory().get_enrolment(charger).cloned(),
+                enrollment: self.get_directory().get_enrollment(charger).cloned(),
                 ..self.context.books.office.get_node().get_identity().clone()
             };
             FileDisk::open(&office_path.join(ISSUED_DIRECTORY))?;

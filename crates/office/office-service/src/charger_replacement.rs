@@ -14,9 +14,9 @@ use crate::{Command, Context, RetirementCause, RetirementNotice};
 pub const ACCEPTANCE_NOTICE: &str = "The validators must first accept the successor's index, which takes a few days. Until \
                                      then this only reserves the index, and has to be repeated.";
 
-/// Schedules the retirement of `charger` unless it is scheduled or stopped already, and issues a successor to the machine
-/// of `request`. The successor gets the site's host at once, and the drivers' credit with the retirement. It can be
-/// repeated with the same request.
+/// Schedules the retirement of `charger` unless it is scheduled or stopped already, and issues a successor to the
+/// machine of `request`. The successor gets the site's host at once, and the drivers' credit with the retirement. It
+/// can be repeated with the same request.
 #[derive(Deserialize, Serialize)]
 pub struct ReplaceCharger {
     pub charger: String,
@@ -59,7 +59,7 @@ impl Command for ReplaceCharger {
 
         let books = &mut *context.books;
         let (is_active, scheduled_time) =
-            (books.office.get_node().is_in_good_standing(charger), books.find_retirement_time(charger)?);
+            (books.office.get_node().is_active(charger), books.find_retirement_time(charger)?);
         let notice = (is_active && scheduled_time.is_none())
             .then(|| books.schedule_retirement(&self.charger, RetirementCause::Destroyed, self.grace_days, time))
             .transpose()?;

@@ -41,7 +41,7 @@ pub(crate) fn write_due_checkpoint(context: &mut Context) -> anyhow::Result<()> 
             BooksCheckpointFile { network, release: RELEASE.into(), books },
             context.directory.path.join(CHECKPOINT_FILE),
         );
-        context.books.office.lend_to_reads(move || file.write(&path))?;
+        context.books.office.run_with_concurrent_reads(move || file.write(&path))?;
     }
     Ok(())
 }

@@ -163,11 +163,11 @@ impl OfficeDirectory {
     /// never trusts the validators of a closed plan.
     pub(crate) fn build_genesis(&self, office: &Office, charger: Option<ChargerId>) -> anyhow::Result<GenesisFile> {
         let records = office.get_node().get_replica().get_directory().list_public_records();
-        let enrolments = records.filter(|record| {
+        let enrollments = records.filter(|record| {
             record.value.read_public().is_some_and(|record| record.is_needed_at_installation(charger))
         });
         Ok(GenesisFile {
-            enrolments: enrolments.cloned().collect(),
+            enrollments: enrollments.cloned().collect(),
             ..GenesisFile::read(&self.path.join(GENESIS_FILE))?
         })
     }

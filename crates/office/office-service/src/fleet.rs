@@ -61,7 +61,7 @@ impl Command for ListFleet {
                     && (report.is_some() || directory.get_active_format() < release.format),
             }
         };
-        let chargers = office.list_chargers_in_good_standing();
+        let chargers = office.list_active_chargers();
         Ok(FleetReport {
             office_version: release.software_version.to_string(),
             active_format: directory.get_active_format(),

@@ -96,10 +96,10 @@ pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) 
     let (genesis, identity) = create_genesis(office_key, start_time, infos, &Openings::default());
     let rules = if founding.votes_on_sight { VotingRules::OnSight } else { VotingRules::OnEchoes };
     let echo_rules = plan.list_echo_rules(&traffic, rules);
-    let mut enrolments = Record::sign_founding_records(&identity.network, &identity.secret_key, &echo_rules);
-    enrolments.push(Record::sign_deferral(&identity.network, &identity.secret_key));
+    let mut enrollments = Record::sign_founding_records(&identity.network, &identity.secret_key, &echo_rules);
+    enrollments.push(Record::sign_deferral(&identity.network, &identity.secret_key));
     let allowance = AllowanceHint::compute(Directory::new(genesis.roster.clone()), &visits, founding.online_interval_s);
-    directory.publish_genesis(&GenesisFile { genesis, enrolments })?;
+    directory.publish_genesis(&GenesisFile { genesis, enrollments })?;
     SharedMemoryLease::new(identity.secret_key.clone()).begin_founding_epoch();
     directory.create_treasury()?;
     // The identity goes last, so an interrupted run leaves no usable office.

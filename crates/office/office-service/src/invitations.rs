@@ -52,7 +52,7 @@ pub fn hash_code(code: &str) -> String {
 }
 
 /// Changes whenever the account gets a new phone or is blocked. An invitation is bound to it.
-pub(crate) fn identify_enrolment(office: &Office, driver: DriverId) -> anyhow::Result<String> {
+pub(crate) fn identify_enrollment(office: &Office, driver: DriverId) -> anyhow::Result<String> {
     let member = office.get_member(driver)?;
     Ok(hex::encode(encode(&(member.key, member.key_record))))
 }
@@ -65,8 +65,8 @@ impl Context<'_> {
             .url)
     }
 
-    fn identify_enrolment(&self, driver: Option<DriverId>) -> anyhow::Result<Option<String>> {
-        driver.map(|driver| identify_enrolment(&self.books.office, driver)).transpose()
+    fn identify_enrollment(&self, driver: Option<DriverId>) -> anyhow::Result<Option<String>> {
+        driver.map(|driver| identify_enrollment(&self.books.office, driver)).transpose()
     }
 
     fn invite_member(&self, request: &CreateInvitation, app_url: &str) -> anyhow::Result<Invitation> {
@@ -87,7 +87,7 @@ impl Context<'_> {
         // The app shows money from its first screen on.
         Prices::new(treasury).get_currency()?;
         let invitation = Invitation::generate(member_id, member.name.clone().unwrap_or_default(), app_url, self.time);
-        let replaced_enrolment = self.identify_enrolment(member.driver)?;
+        let replaced_enrolment = self.identify_enrollment(member.driver)?;
         let row =
             InvitationRow { member_id: member.format_key(), expiry_time: invitation.expiry_time, replaced_enrolment };
         Invitations::new(treasury).insert_invitation(&hash_code(&invitation.code), &row)?;
@@ -158,7 +158,8 @@ impl Command for RevokeInvitation {
     }
 }
 
-/// Gives the invited member's account to the wallet with `key`. Fails with [`ErrorKind::Forbidden`] for an invalid code.
+/// Gives the invited member's account to the wallet with `key`. Fails with [`ErrorKind::Forbidden`] for an invalid
+/// code.
 #[derive(Deserialize, Serialize)]
 pub struct RedeemInvitation {
     /// Requests are logged, so this one does not hold the code itself.
@@ -200,7 +201,7 @@ impl Command for RedeemInvitation {
             .find_invitation(&self.code_hash, time)?
             .ok_or_else(reject_code)?;
         let driver = Members::new(&context.books.treasury).get_member(&member_id)?.driver;
-        ensure!(context.identify_enrolment(driver)? == replaced_enrolment, reject_code());
+        ensure!(context.identify_enrollment(driver)? == replaced_enrolment, reject_code());
         Invitations::new(&context.books.treasury).delete_invitation(&member_id)?;
         if let Some(driver) = driver {
             AccountKeys::new(&mut context.books.office).replace_key(driver, key, time)?;

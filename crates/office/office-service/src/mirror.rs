@@ -170,7 +170,8 @@ impl Mirror {
         Ok(())
     }
 
-    /// Fails unless `restore` would take the directory for a mirror in use, and no other office on this machine owns it.
+    /// Fails unless `restore` would take the directory for a mirror in use, and no other office on this machine owns
+    /// it.
     fn require_availability(&self) -> anyhow::Result<()> {
         let is_stopped = self.path.join(STOPPED_MANIFEST_FILE).exists()
             || Manifest::read(&self.path.join(MANIFEST_FILE))?.has_database();
@@ -228,8 +229,8 @@ impl Mirror {
         Ok(sync_parent_directory(&path)?)
     }
 
-    /// Marks the mirror as stopped, and then calls `unlink_mirror`. The other order could leave a stale mirror that passes
-    /// as current. Returns false if the mark is needed and could not be written.
+    /// Marks the mirror as stopped, and then calls `unlink_mirror`. The other order could leave a stale mirror that
+    /// passes as current. Returns false if the mark is needed and could not be written.
     pub fn stop_mirror(&self, unlink_mirror: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<bool> {
         let is_foreign = match MirrorOwner::read_from(&self.path) {
             Ok(Some(_)) => !self.is_owned(),
@@ -253,8 +254,8 @@ impl Mirror {
 
     fn mark_and_unlink(&self, unlink_mirror: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<bool> {
         let is_marked = self.rename_manifest(MANIFEST_FILE, STOPPED_MANIFEST_FILE).is_ok();
-        // A write whose fsync has failed has still replaced the location. If the mark stays on a linked mirror, the office
-        // refuses changes until the command is repeated.
+        // A write whose fsync has failed has still replaced the location. If the mark stays on a linked mirror, the
+        // office refuses changes until the command is repeated.
         unlink_mirror().inspect_err(|_| {
             if self.get_office_directory().read_mirror().is_ok_and(|mirror| mirror.as_ref() == Some(self)) {
                 _ = self.rename_manifest(STOPPED_MANIFEST_FILE, MANIFEST_FILE);
@@ -268,14 +269,15 @@ impl Bookkeeper {
     /// Copies the ledger to the mirror. Call it before the commit that books its entries.
     pub(crate) fn mirror_ledger(&mut self, time: i64) -> Result<(), TreasuryError> {
         let Self { mirror: Some(mirror), office, treasury, .. } = self else { return Ok(()) };
-        // Only an attached mirror is known to be this office's. A ledger that lacks booked entries must not replace its copy.
+        // Only an attached mirror is known to be this office's. A ledger that lacks booked entries must not replace its
+        // copy.
         if !treasury.is_mirrored_to(&mirror.path.join(get_database_file()))
             || SessionIndex::new(treasury).is_ahead_of(office.get_node().get_replica())?
         {
             return Ok(());
         }
         office
-            .lend_to_reads(|| MirrorLedger::new(&mirror.path).update_from_office(&mirror.office_path, time))
+            .run_with_concurrent_reads(|| MirrorLedger::new(&mirror.path).update_from_office(&mirror.office_path, time))
             .map_err(|error| TreasuryError::Mirror { path: mirror.path.clone(), reason: format!("{error:#}") })
     }
 }

@@ -25,7 +25,8 @@ pub(crate) fn read_roads(file: &InputFile, chargers: &[Charger]) -> anyhow::Resu
     Ok(parse_roads(&Table::decode(&file.name, &file.bytes, &ROAD_COLUMNS)?, chargers)?)
 }
 
-/// The tolerance does not depend on traffic, so this plans from the roster. It counts on every charger in good standing.
+/// The tolerance does not depend on traffic, so this plans from the roster. It counts on every charger in good
+/// standing.
 pub(crate) fn preview_roads(
     roads: &[Road],
     roster: &TrafficHistory,
@@ -55,10 +56,7 @@ pub(crate) fn require_full_tolerance<'a>(
 }
 
 fn build_roster(office: &Office) -> PlannerRoster {
-    PlannerRoster::new(
-        office.get_node().get_replica().get_directory(),
-        office.list_chargers_in_good_standing().collect(),
-    )
+    PlannerRoster::new(office.get_node().get_replica().get_directory(), office.list_active_chargers().collect())
 }
 
 fn build_report(office: &Office, roads: Vec<Road>, time: i64) -> RoadReport {

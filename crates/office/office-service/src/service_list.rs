@@ -89,7 +89,7 @@ impl Command for ListServiceItems {
         let (office, time) = (&context.books.office, context.time);
         let sites: HashMap<_, _> = list_sites(&context.books.treasury, self.charger.as_deref())?;
         let mut items = Vec::new();
-        for (charger, site) in office.list_chargers_in_good_standing().filter_map(|id| Some((id, sites.get(&id)?))) {
+        for (charger, site) in office.list_active_chargers().filter_map(|id| Some((id, sites.get(&id)?))) {
             let mut problems = list_fault_problems(office, charger);
             problems.extend(list_report_problems(office, charger, time));
             let update_time = Fleet::new(office).find_update_time(charger, time);

@@ -143,9 +143,7 @@ impl Command for PublishPlan {
         let has_running_quorums = sets.values().all(|set| set.is_satisfied_by(&|id| roster.is_candidate(id)));
         ensure!(!is_behind || has_running_quorums, LEDGER_BEHIND_MESSAGE);
         let node = office.get_node();
-        if let Some(&id) =
-            sets.values().flat_map(|set| &set.validators).find(|&&id| !node.is_charger_in_good_standing(id))
-        {
+        if let Some(&id) = sets.values().flat_map(|set| &set.validators).find(|&&id| !node.is_charger_active(id)) {
             bail!("validator {:?} is convicted or retired", node.get_replica().get_directory().format_charger(id));
         }
         let sets = sets.iter().map(|(&valley, set)| (valley, set)).collect();
@@ -194,7 +192,8 @@ impl PublishPlan {
         if let Some(path) = &self.slices {
             return Ok(ChosenPlan { plan: read_slices(path, roster.list_chargers())?, traffic, only_valleys: None });
         }
-        // Sets that were searched on a founding history must not give way to ones that are chosen from the roster alone.
+        // Sets that were searched on a founding history must not give way to ones that are chosen from the roster
+        // alone.
         // But no session becomes final before a first plan, and none may while a valley's set has failed.
         let office = &mut context.books.office;
         let is_first_plan = ValidatorSets::new(office).list_validators().iter().any(|row| row.is_awaiting_first_plan);

@@ -1,4 +1,4 @@
-//! What the office knows of abandoned logs. See `journal/successor-logs.md`.
+//! What the office knows of abandoned logs. See `journal/decisions/agreement/successor-logs.md`.
 //!
 //! The last claims of their validators are lost, so the *terminal head* takes their role: the head that the successor's
 //! first entry cites. Once that entry is final, an honest charger has sold nothing beyond that head, and never will.
@@ -41,7 +41,7 @@ impl<'a> AbandonedLogs<'a> {
             Some(head) if replica.get_held_length(log) < head.length && self.has_running_successor(log) => {
                 LogEnding::Awaited
             }
-            None if node.is_charger_in_good_standing(log) => LogEnding::Awaited,
+            None if node.is_charger_active(log) => LogEnding::Awaited,
             _ => LogEnding::Unknown,
         })
     }
@@ -49,7 +49,7 @@ impl<'a> AbandonedLogs<'a> {
     /// The treasurer ends the wait for the last entries of `log` by abandoning or retiring its successor.
     fn has_running_successor(self, log: ChargerId) -> bool {
         let successor = self.office.node.get_replica().get_directory().find_successor_log(log);
-        successor.is_some_and(|successor| self.office.node.is_in_good_standing(successor))
+        successor.is_some_and(|successor| self.office.node.is_active(successor))
     }
 
     /// Unlike [`Self::find_ending`], the result stays after a conviction.

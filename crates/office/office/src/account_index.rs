@@ -29,7 +29,7 @@ impl AccountIndex {
             for index in std::mem::replace(indexed_count, state.count_accounts())..state.count_accounts() {
                 state.get_driver(index).into_iter().for_each(|owner| self.logs.entry(owner).or_default().push(log));
             }
-            if !node.is_in_good_standing(log) {
+            if !node.is_active(log) {
                 logs.insert(log);
             }
         }

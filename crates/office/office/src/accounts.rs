@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    Annex, ChargerId, DriverId, GrantSlip, GrantTotals, PrivateRecord, PublicKey, Record, RecordNumber, RecordSummary,
-    WalletUpdate,
+    ChargerId, DriverId, GrantNotification, GrantTotals, PrivateRecord, PublicKey, Record, RecordMetadata,
+    RecordNumber, RecordSummary, WalletUpdate,
 };
 
-use crate::repayment_slips::list_repayment_slips;
+use crate::repayment_notifications::list_repayment_notifications;
 use crate::{Allowances, ChargerOutages, Destinations, IssuedGrant, Member, Office, OfficeError, PhoneTerms};
 
 /// Why the office does not accept a key.
@@ -58,7 +58,7 @@ impl<'a> AccountReader<'a> {
     /// Returns `None` for a public record, and for one of release 0.1.0.
     pub fn find_signing_time(self, number: RecordNumber) -> Option<i64> {
         let start_time = self.office.node.get_replica().get_directory().get_roster().start_time;
-        Some(start_time + i64::from(self.read_annex(number)?.elapsed_s))
+        Some(start_time + i64::from(self.read_metadata(number)?.elapsed_s))
     }
 
     /// Only the office's key computes it, so a charger that reads the record learns no member ID.
@@ -73,12 +73,12 @@ impl<'a> AccountReader<'a> {
             .get(&driver)?
             .key_records
             .keys()
-            .find_map(|&number| self.read_annex(number)?.member_hash)
+            .find_map(|&number| self.read_metadata(number)?.member_hash)
     }
 
-    fn read_annex(self, number: RecordNumber) -> Option<Annex> {
+    fn read_metadata(self, number: RecordNumber) -> Option<RecordMetadata> {
         let (record, identity) = (self.office.node.get_replica().read_record(number)?, self.office.node.get_identity());
-        record.value.read_annexed(&identity.network, self.office.node.get_replica().get_ledger_keys())?.1
+        record.value.read_with_metadata(&identity.network, self.office.node.get_replica().get_ledger_keys())?.1
     }
 
     /// Returns what the wallet with `key` lacks after `last_record`: its key record and later grants of any kind,
@@ -96,9 +96,9 @@ impl<'a> AccountReader<'a> {
             self.office.account_index.borrow_mut().list_logs(&self.office.node, &self.office.openings, driver);
         logs.extend(member.totals_wh.keys());
         let rows = self.office.node.describe_accounts(driver, logs, &[], &mut 0);
-        let build_slip = |grant: &IssuedGrant| {
+        let build_notification = |grant: &IssuedGrant| {
             let record = self.office.read_signed_record(grant.record)?;
-            Some(GrantSlip { record, parts_wh: grant.parts_wh.clone(), stranded_at: grant.kind.get_source() })
+            Some(GrantNotification { record, parts_wh: grant.parts_wh.clone(), stranded_at: grant.kind.get_source() })
         };
         // A grant may have reached no charger before the old phone was lost.
         let undeposited =
@@ -108,20 +108,21 @@ impl<'a> AccountReader<'a> {
             let unseen_count = grant.parts_wh.iter().filter(|(charger, _)| unseen_chargers.remove(charger)).count();
             unseen_count > 0 || Some(grant.record) > last_record.max(key_record)
         };
-        let mut grants = Vec::from_iter(member.grants.iter().rev().filter(is_needed).filter_map(build_slip));
-        // A wallet counts credit at an unknown charger as stranded. These slips must not raise its `last_record`.
-        let max_number = grants.first().map(|slip| slip.record.value.number).max(last_record);
+        let mut grants = Vec::from_iter(member.grants.iter().rev().filter(is_needed).filter_map(build_notification));
+        // A wallet counts credit at an unknown charger as stranded. These notifications must not raise its
+        // `last_record`.
+        let max_number = grants.first().map(|notification| notification.record.value.number).max(last_record);
         let records = member.totals_wh.keys().flat_map(|&log| replica.get_directory().list_charger_records(log));
         for record in records.filter(|record| Some(record.value.number) < max_number) {
-            grants.push(GrantSlip { record: record.clone(), parts_wh: Vec::new(), stranded_at: None });
+            grants.push(GrantNotification { record: record.clone(), parts_wh: Vec::new(), stranded_at: None });
         }
-        grants.sort_by_key(|slip| slip.record.value.number);
+        grants.sort_by_key(|notification| notification.record.value.number);
         let summary = Some(RecordSummary {
             record_end: replica.get_held_records().last().map_or(0, |run| run.end),
             totals: GrantTotals { totals_wh: member.totals_wh.clone(), cancelled_wh: member.replaced_wh.clone() },
             allowances: [
-                Allowances::new(self.office).list_allowance_slips(),
-                list_repayment_slips(self.office, member),
+                Allowances::new(self.office).list_allowance_notifications(),
+                list_repayment_notifications(self.office, member),
             ]
             .concat(),
             has_reserve: self.office.registry.get_reserve_percent() > 0,
@@ -152,7 +153,7 @@ impl<'a> AccountReader<'a> {
     fn list_successor_records(self, chargers: &BTreeSet<ChargerId>) -> Vec<Arc<Record>> {
         let directory = self.office.node.get_replica().get_directory();
         let chargers = chargers.iter().flat_map(|&id| [id].into_iter().chain(directory.list_successors(id)));
-        let records = chargers.flat_map(|id| [directory.find_succession(id), directory.get_enrolment(id)]).flatten();
+        let records = chargers.flat_map(|id| [directory.find_succession(id), directory.get_enrollment(id)]).flatten();
         let unreplaced = directory
             .list_replacement_parties()
             .filter(|&id| directory.get_charger(id).is_some() && !directory.is_replaced(id));
@@ -169,8 +170,9 @@ impl<'a> AccountReader<'a> {
     /// Returns an answer for a revoked `key`, which repeats its enrolment and tells nothing about the account.
     pub fn build_empty_update(self, key: PublicKey) -> Result<WalletUpdate, OfficeError> {
         let driver = self.office.get_registry()?.find_key_owner(&key).ok_or(OfficeError::UnknownKey)?;
-        let enrolment = self.office.registry.members[&driver].key_records.iter().rfind(|(_, held)| **held == Some(key));
-        let key_record = enrolment.and_then(|(&record, _)| self.office.read_signed_record(record));
+        let enrollment =
+            self.office.registry.members[&driver].key_records.iter().rfind(|(_, held)| **held == Some(key));
+        let key_record = enrollment.and_then(|(&record, _)| self.office.read_signed_record(record));
         let (is_replacement, grants, rows, summary, unavailable, signature, successor_records) = Default::default();
         let update = WalletUpdate {
             driver,
@@ -200,14 +202,14 @@ impl<'a> AccountKeys<'a> {
 
     /// Enrols a new driver. Enrolling a driver's current key again changes nothing.
     pub fn enroll_driver(&mut self, key: PublicKey, time: i64) -> Result<WalletUpdate, OfficeError> {
-        self.enroll_key(key, Annex::default(), time)
+        self.enroll_key(key, RecordMetadata::default(), time)
     }
 
     /// Like [`Self::enroll_driver`]. This and all later key records of the driver name the member, so that a restored
     /// office learns whose phone it is.
     pub fn enroll_member(&mut self, key: PublicKey, member_id: &str, time: i64) -> Result<WalletUpdate, OfficeError> {
         let member_hash = Some(AccountReader::new(self.office).hash_member_id(member_id));
-        self.enroll_key(key, Annex { member_hash, ..Annex::default() }, time)
+        self.enroll_key(key, RecordMetadata { member_hash, ..RecordMetadata::default() }, time)
     }
 
     /// Like [`Self::enroll_member`], for a further phone.
@@ -219,19 +221,27 @@ impl<'a> AccountKeys<'a> {
         time: i64,
     ) -> Result<WalletUpdate, OfficeError> {
         let member_hash = Some(AccountReader::new(self.office).hash_member_id(member_id));
-        self.enroll_key(key, Annex { member_hash, office_data: encode(terms), ..Annex::default() }, time)
+        self.enroll_key(
+            key,
+            RecordMetadata { member_hash, office_data: encode(terms), ..RecordMetadata::default() },
+            time,
+        )
     }
 
     /// Returns what the driver's enrolment states about its member. Any key record can be the first to come back.
-    fn repeat_enrolment(&self, driver: DriverId) -> Annex {
+    fn repeat_enrollment(&self, driver: DriverId) -> RecordMetadata {
         let office_data = self.office.find_phone_terms(driver).as_ref().map_or(Vec::new(), encode);
-        Annex { member_hash: AccountReader::new(self.office).find_member_hash(driver), office_data, ..Annex::default() }
+        RecordMetadata {
+            member_hash: AccountReader::new(self.office).find_member_hash(driver),
+            office_data,
+            ..RecordMetadata::default()
+        }
     }
 
-    fn enroll_key(&mut self, key: PublicKey, annex: Annex, time: i64) -> Result<WalletUpdate, OfficeError> {
+    fn enroll_key(&mut self, key: PublicKey, metadata: RecordMetadata, time: i64) -> Result<WalletUpdate, OfficeError> {
         let enrolled_driver = self.office.get_registry()?.keys.get(&key).copied();
         let driver = enrolled_driver.unwrap_or_else(|| self.office.allocate_driver(time));
-        self.assign_key(driver, key, annex, time)
+        self.assign_key(driver, key, metadata, time)
     }
 
     /// Gives a driver's account to a new wallet, which also unblocks it. The old key works at a charger until the
@@ -263,7 +273,12 @@ impl<'a> AccountKeys<'a> {
         {
             self.office.sign_private(&PrivateRecord::ConfirmKey { driver, key }, time)?;
         }
-        self.assign_key(driver, key, Annex { is_rotation: !is_confirmed, ..self.repeat_enrolment(driver) }, time)
+        self.assign_key(
+            driver,
+            key,
+            RecordMetadata { is_rotation: !is_confirmed, ..self.repeat_enrollment(driver) },
+            time,
+        )
     }
 
     /// Revokes the driver's key wherever the record arrives. Only [`Self::replace_key`] undoes it.
@@ -274,8 +289,8 @@ impl<'a> AccountKeys<'a> {
     /// Like [`Self::block_account`], but it also signs for a blocked account, which a lost record may have unblocked.
     pub fn sign_block(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
         if !self.office.get_member(driver)?.is_closed {
-            let annex = self.repeat_enrolment(driver);
-            self.office.sign_with_annex(&PrivateRecord::DriverKey { driver, key: None }, annex, time)?;
+            let metadata = self.repeat_enrollment(driver);
+            self.office.sign_with_metadata(&PrivateRecord::DriverKey { driver, key: None }, metadata, time)?;
         }
         Ok(())
     }
@@ -293,7 +308,7 @@ impl<'a> AccountKeys<'a> {
         &mut self,
         driver: DriverId,
         key: PublicKey,
-        annex: Annex,
+        metadata: RecordMetadata,
         time: i64,
     ) -> Result<WalletUpdate, OfficeError> {
         if self.office.registry.find_driver(&key) != Some(driver) {
@@ -301,7 +316,7 @@ impl<'a> AccountKeys<'a> {
             if self.office.registry.keys.contains_key(&key) {
                 return Err(OfficeError::KeyReused);
             }
-            self.office.sign_with_annex(&PrivateRecord::DriverKey { driver, key: Some(key) }, annex, time)?;
+            self.office.sign_with_metadata(&PrivateRecord::DriverKey { driver, key: Some(key) }, metadata, time)?;
         }
         AccountReader::new(self.office).build_update(key, None)
     }

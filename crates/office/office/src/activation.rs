@@ -45,14 +45,14 @@ impl<'a> Fleet<'a> {
     pub fn list_chargers_without(self, format: LedgerFormat) -> Vec<ChargerId> {
         let get_format =
             |charger| self.find_charger_report(charger).map_or(LedgerFormat::BASE, |(report, _)| report.format);
-        let chargers = self.office.list_chargers_in_good_standing().filter(|&charger| {
+        let chargers = self.office.list_active_chargers().filter(|&charger| {
             !PendingLogs::new(self.office).is_unissued(charger) && !self.office.registry.is_stolen(charger)
         });
         chargers.filter(|&charger| get_format(charger) < format).collect()
     }
 
-    /// Returns whether a charger in good standing has reported a release before format 3, which is not active yet. Such a
-    /// charger may still vote through old phones, and would ignore a closure, a seal or an annulment.
+    /// Returns whether a charger in good standing has reported a release before format 3, which is not active yet. Such
+    /// a charger may still vote through old phones, and would ignore a closure, a seal or an annulment.
     pub(crate) fn has_outdated_charger(self) -> bool {
         let has_reported = |charger| self.find_charger_report(charger).is_some();
         self.office.node.get_replica().get_directory().get_active_format() < LedgerFormat::VERSION_3

@@ -241,7 +241,7 @@ impl<'a> AlarmMonitor<'a> {
             alarms.extend(list_replacement_alarms(&row));
             alarms.extend(find_tolerance_alarm(&row, PendingLogs::new(self.office).has_started_log(&row.valley)));
         }
-        for charger in self.office.list_chargers_in_good_standing() {
+        for charger in self.office.list_active_chargers() {
             alarms.extend(ConnectorFaults::new(self.office).find_alarm(charger, time));
             alarms.extend(self.list_charger_alarms(charger));
         }
@@ -333,7 +333,7 @@ impl<'a> AlarmMonitor<'a> {
     /// Returns `None` if no charger's key has left the office.
     fn find_first_issue_time(self) -> Option<i64> {
         let fleet = Fleet::new(self.office);
-        self.office.list_chargers_in_good_standing().filter_map(|charger| fleet.find_issue_time(charger)).min()
+        self.office.list_active_chargers().filter_map(|charger| fleet.find_issue_time(charger)).min()
     }
 
     fn list_charger_alarms(self, charger: ChargerId) -> Vec<Alarm> {

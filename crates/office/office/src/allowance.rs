@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_protocol::{
-    Allowance, AllowanceSlip, AllowanceTerms, ChargerId, MAX_AMOUNT_WH, PrivateRecord, RecordNumber,
+    Allowance, AllowanceNotification, AllowanceTerms, ChargerId, MAX_AMOUNT_WH, PrivateRecord, RecordNumber,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{Balances, Debts, LateSales, Office, OfficeError};
 
-/// Debts take a week to clear, so a lower limit refuses honest drivers. See `journal/rescue-allowance.md`.
+/// Debts take a week to clear, so a lower limit refuses honest drivers. See
+/// `journal/decisions/credit/rescue-allowance.md`.
 pub const DEFAULT_DRIVER_LIMIT_WH: u32 = 150_000;
 /// Keeps each record near 200 bytes, because a wallet hands one over before each purchase.
 const MAX_CHARGERS_PER_RECORD: usize = 64;
@@ -62,17 +63,17 @@ impl<'a> Allowances<'a> {
     }
 
     /// Returns the allowances in force. Wallets carry them to chargers that have not heard of theirs.
-    pub fn list_allowance_slips(self) -> Vec<AllowanceSlip> {
+    pub fn list_allowance_notifications(self) -> Vec<AllowanceNotification> {
         let mut chargers_by_record = BTreeMap::<_, Vec<_>>::new();
         for (&charger, history) in &self.office.registry.allowances {
             if let (record, AllowanceTerms { cap_wh: 1.., .. }) = history.get_newest() {
                 chargers_by_record.entry(record).or_default().push(charger);
             }
         }
-        let build_slip = |(number, chargers): (_, Vec<_>)| {
-            Some(AllowanceSlip { record: self.office.read_signed_record(number)?, chargers: chargers.into() })
+        let build_notification = |(number, chargers): (_, Vec<_>)| {
+            Some(AllowanceNotification { record: self.office.read_signed_record(number)?, chargers: chargers.into() })
         };
-        chargers_by_record.into_iter().filter_map(build_slip).collect()
+        chargers_by_record.into_iter().filter_map(build_notification).collect()
     }
 
     /// Returns the terms with the highest cap that each charger has ever had.
@@ -91,7 +92,7 @@ impl<'a> Allowances<'a> {
     pub fn check_caps(self, caps_wh: &BTreeMap<ChargerId, u32>) -> Result<(), OfficeError> {
         for (&charger, &cap_wh) in caps_wh {
             let is_known = self.office.node.get_replica().get_directory().get_charger(charger).is_some();
-            if !is_known || cap_wh > 0 && !self.office.node.is_in_good_standing(charger) {
+            if !is_known || cap_wh > 0 && !self.office.node.is_active(charger) {
                 return Err(OfficeError::UnusableCharger(charger));
             }
             if cap_wh > MAX_AMOUNT_WH {
@@ -103,7 +104,7 @@ impl<'a> Allowances<'a> {
 
     /// Returns `cap_wh` for every charger in good standing.
     pub fn assign_equal_caps(self, cap_wh: u32) -> BTreeMap<ChargerId, u32> {
-        self.office.list_chargers_in_good_standing().map(|charger| (charger, cap_wh)).collect()
+        self.office.list_active_chargers().map(|charger| (charger, cap_wh)).collect()
     }
 }
 
@@ -139,8 +140,8 @@ impl<'a> AllowanceIssuer<'a> {
         Ok(())
     }
 
-    /// Returns the fixed allowance of `charger`, unless `successor` has had one of its own. Under a budget the daily fitting
-    /// gives it a cap instead. `successor` is `None` before its enrolment.
+    /// Returns the fixed allowance of `charger`, unless `successor` has had one of its own. Under a budget the daily
+    /// fitting gives it a cap instead. `successor` is `None` before its enrolment.
     pub fn find_inherited_terms(
         &mut self,
         charger: ChargerId,
@@ -164,7 +165,7 @@ impl<'a> AllowanceIssuer<'a> {
             let citable = history.0.range(advances.get_allowance().map_or(0, |(record, _)| record)..);
             let (AllowanceTerms { cap_wh, driver_limit_wh }, outstanding_wh) = (newest, advances.sum_outstanding_wh());
             let exposure_wh = citable.map(|(_, terms)| terms.cap_wh).fold(outstanding_wh, u32::max);
-            let lost_wh = if self.office.node.is_in_good_standing(charger) { 0 } else { outstanding_wh };
+            let lost_wh = if self.office.node.is_active(charger) { 0 } else { outstanding_wh };
             rows.insert(
                 charger,
                 AllowanceBalance { charger, cap_wh, exposure_wh, driver_limit_wh, outstanding_wh, lost_wh },
@@ -180,7 +181,7 @@ impl<'a> AllowanceIssuer<'a> {
             let covered_wh =
                 balance.debt_wh - late_wh - debts.iter().map(|debt| i64::from(debt.uncovered_wh)).sum::<i64>();
             let mut credit_wh = balance.granted_wh - balance.spent_wh - covered_wh;
-            debts.retain(|debt| self.office.node.is_in_good_standing(debt.charger));
+            debts.retain(|debt| self.office.node.is_active(debt.charger));
             for debt in debts {
                 let payable_wh = credit_wh.clamp(0, debt.collectible_wh.into());
                 credit_wh -= payable_wh;

@@ -1,7 +1,7 @@
 //! Divides one signed total among the chargers' caps, and moves it to where drivers borrow.
 //!
-//! Invariant: no cap is raised unless the sum of the [exposures](crate::AllowanceBalance::exposure_wh) then stays within
-//! the total. A lowered cap frees its difference only once the charger's citation of it is final.
+//! Invariant: no cap is raised unless the sum of the [exposures](crate::AllowanceBalance::exposure_wh) then stays
+//! within the total. A lowered cap frees its difference only once the charger's citation of it is final.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use crate::{AllowanceBalance, AllowanceIssuer, Allowances, Office, OfficeError, 
 const UNASSIGNED_SHARE: f64 = 0.03;
 const FITTING_INTERVAL_S: u64 = 86_400;
 /// A cap is raised when the debts exceed this share of it. Lower ones are chance at a quiet charger, and the steps are
-/// small for the same reason. `journal/allowance-plan.md` has the served share with larger ones.
+/// small for the same reason. `journal/decisions/credit/allowance-plan.md` has the served share with larger ones.
 const HIGH_UTILIZATION: f64 = 0.85;
 const RAISE_FACTOR: f64 = 1.25;
 /// A cap below this share of its fair one, such as a new charger's, is raised to that at once.

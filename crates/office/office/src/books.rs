@@ -93,7 +93,8 @@ pub(crate) struct Flows {
 /// One driver's credit at one charger.
 pub(crate) struct Position {
     pub outflow: Outflow,
-    /// All that was ever sent here, by grants, final transfers and vouchers, less what replacement grants have cancelled.
+    /// All that was ever sent here, by grants, final transfers and vouchers, less what replacement grants have
+    /// cancelled.
     pub funded_wh: i64,
     redeemed_wh: i64,
     escrow_wh: i64,
@@ -212,8 +213,9 @@ impl Office {
         if incomplete_count == 0 { Ok(()) } else { Err(OfficeError::LedgerIncomplete { log_count: incomplete_count }) }
     }
 
-    /// Takes the checked redemptions that the retirement of `log` has overtaken. Their guests become known, so that their
-    /// late sales are listed. Under a terminal head, the redemptions count like the sales that they have paid for.
+    /// Takes the checked redemptions that the retirement of `log` has overtaken. Their guests become known, so that
+    /// their late sales are listed. Under a terminal head, the redemptions count like the sales that they have paid
+    /// for.
     fn catch_up_late_redemptions(&mut self, log: ChargerId) -> Option<()> {
         let (replica, final_state) = (self.node.get_replica(), &self.books.states[log]);
         let checked_state = replica.get_checked_state(log).filter(|_| replica.get_directory().is_retired(log))?;
@@ -401,7 +403,7 @@ impl<'a> CreditPositions<'a> {
             self.office.run_waiting_reads();
             let holdings = self.list_holdings(driver).into_iter();
             let holdings = holdings.filter(|&(charger, _)| {
-                self.office.node.is_in_good_standing(charger) && !PendingLogs::new(self.office).is_unissued(charger)
+                self.office.node.is_active(charger) && !PendingLogs::new(self.office).is_unissued(charger)
                     || AbandonedLogs::new(self.office).find_ending(charger) == Some(LogEnding::Awaited)
             });
             let get_debt_wh =
@@ -475,13 +477,8 @@ impl<'a> Balances<'a> {
     pub fn sum_usable_wh(&mut self, driver: DriverId) -> Result<i64, OfficeError> {
         self.office.get_member(driver)?;
         self.office.catch_up_books()?;
-        let logs = self
-            .office
-            .books
-            .states
-            .iter()
-            .map(LogState::get_log)
-            .filter(|&log| self.office.node.is_in_good_standing(log));
+        let logs =
+            self.office.books.states.iter().map(LogState::get_log).filter(|&log| self.office.node.is_active(log));
         let accounts_wh: i64 = logs.map(|log| self.assess_account(driver, log).compute_balance_wh()).sum();
         Ok(accounts_wh + CreditPositions::new(self.office).get_position(driver, RESERVE).sum_credit_wh())
     }
@@ -509,7 +506,7 @@ impl<'a> Balances<'a> {
         let write_off_wh = debts.iter().find(|debt| debt.charger == charger).map_or(0, Debt::compute_write_off_wh);
         let (credit_wh, is_stopped) = (
             CreditPositions::new(self.office).get_position(driver, charger).sum_credit_wh(),
-            !self.office.node.is_in_good_standing(charger),
+            !self.office.node.is_active(charger),
         );
         BalanceTerms::from_account(credit_wh, advanced_wh, write_off_wh.into(), is_stopped)
     }

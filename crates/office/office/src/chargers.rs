@@ -1,7 +1,7 @@
 //! Enrols chargers, at indexes that another copy of the office does not use, and retires them.
 //!
 //! Summaries and guards are arrays by index, so an index cannot include an epoch as a record number does. See
-//! `journal/charger-indexes.md`.
+//! `journal/decisions/office/charger-indexes.md`.
 
 use std::sync::Arc;
 
@@ -21,9 +21,9 @@ const INDEX_WINDOW_LENGTH: usize = 240;
 const MAX_LOST_ENROLMENT_COUNT: usize = 128;
 
 impl Office {
-    pub fn list_chargers_in_good_standing(&self) -> impl Iterator<Item = ChargerId> {
+    pub fn list_active_chargers(&self) -> impl Iterator<Item = ChargerId> {
         let chargers = self.node.get_replica().get_directory().list_chargers().map(|(charger, _)| charger);
-        chargers.filter(|&charger| self.node.is_in_good_standing(charger))
+        chargers.filter(|&charger| self.node.is_active(charger))
     }
 }
 
@@ -38,7 +38,8 @@ impl<'a> KeyIssues<'a> {
         Self { office }
     }
 
-    /// Fails if any copy of the office is known to have issued the key of `charger`, or if a missing record could say so.
+    /// Fails if any copy of the office is known to have issued the key of `charger`, or if a missing record could say
+    /// so.
     pub fn require_unissued_key(self, charger: ChargerId) -> Result<(), OfficeError> {
         let replica = self.office.node.get_replica();
         if self.office.get_registry()?.key_issue_times.contains_key(&charger) || has_signed(&self.office.node, charger)
@@ -64,8 +65,8 @@ impl<'a> ChargerLifecycle<'a> {
         Self { office }
     }
 
-    /// Enrols a charger after genesis. Returns its index and the record for its identity. Unless its key has an accepted
-    /// reservation, or this is the original office, another copy may choose the same index.
+    /// Enrols a charger after genesis. Returns its index and the record for its identity. Unless its key has an
+    /// accepted reservation, or this is the original office, another copy may choose the same index.
     pub fn enroll_charger(&mut self, info: ChargerInfo, time: i64) -> Result<(ChargerId, Arc<Record>), OfficeError> {
         RecordStatus::new(self.office).require_all_records()?;
         let directory = self.office.node.get_replica().get_directory();
@@ -80,8 +81,8 @@ impl<'a> ChargerLifecycle<'a> {
         let first_plan = LogStarter::new(self.office).choose_first_plan(&info.valley, time)?;
         PendingLogs::new(self.office).require_available_validators(&info.valley, first_plan)?;
         let record = match first_plan {
-            Some(PlanId::Published(plan)) => PublicRecord::EnrolChargerUnderPlan { charger, info, plan },
-            _ => PublicRecord::EnrolCharger { charger, info },
+            Some(PlanId::Published(plan)) => PublicRecord::EnrollChargerUnderPlan { charger, info, plan },
+            _ => PublicRecord::EnrollCharger { charger, info },
         };
         Ok((charger, self.office.sign_public(&record, time)?))
     }
@@ -124,9 +125,9 @@ impl<'a> ChargerLifecycle<'a> {
     }
 
     /// Leaves the indexes of another restored office, once an enrolment of it has arrived as record `number`.
-    pub(crate) fn avoid_foreign_enrolment(&mut self, number: RecordNumber) {
+    pub(crate) fn avoid_foreign_enrollment(&mut self, number: RecordNumber) {
         let record = self.office.node.get_replica().read_record(number).and_then(|record| record.value.read_public());
-        let charger = record.and_then(|record| Some(record.get_enrolment()?.0));
+        let charger = record.and_then(|record| Some(record.get_enrollment()?.0));
         let min_index = self.office.guard.chargers.min_index;
         if min_index > ChargerId(0) && charger >= Some(min_index) {
             self.skip_lost_charger_indexes();
@@ -138,8 +139,9 @@ impl<'a> ChargerLifecycle<'a> {
         self.office.sign_private(&PrivateRecord::IssueKey { charger, machine_key }, time).map(drop)
     }
 
-    /// Call it before each issue of a founding key. Returns whether no lost record can have issued that key: this directory
-    /// can have lost none, or the lease has seen every issue, because the machine has been running since the founding.
+    /// Call it before each issue of a founding key. Returns whether no lost record can have issued that key: this
+    /// directory can have lost none, or the lease has seen every issue, because the machine has been running since the
+    /// founding.
     pub fn claim_founding_key(&mut self, charger: ChargerId) -> bool {
         let is_first_claim = self.office.claim_charger_index(charger) && self.office.has_founding_lease();
         is_first_claim || RecordStatus::new(self.office).has_complete_history()
@@ -157,7 +159,7 @@ impl<'a> ChargerLifecycle<'a> {
         let directory = node.get_replica().get_directory();
         let build_record = |(charger, _)| {
             let is_retiring = retiring_chargers.contains(&charger);
-            (is_retiring != directory.is_retiring(charger) && node.is_in_good_standing(charger))
+            (is_retiring != directory.is_retiring(charger) && node.is_active(charger))
                 .then_some(PublicRecord::AnnounceRetirement { charger, is_retiring })
         };
         let records = Vec::from_iter(directory.list_chargers().filter_map(build_record));

@@ -282,13 +282,13 @@ impl<'a> Debts<'a> {
             let credit_wh = CreditPositions::new(self.office).get_position(driver, charger).sum_credit_wh();
             let uncovered_wh = (debt_wh - credit_wh.max(0)).max(0);
             // A stopped log takes no repayment, so the credit there is replaced in full.
-            let unpaid_wh = if node.is_in_good_standing(charger) { uncovered_wh } else { debt_wh };
+            let unpaid_wh = if node.is_active(charger) { uncovered_wh } else { debt_wh };
             let write_off_wh =
                 unpaid_wh.min(signed_wh.get(&charger).copied().unwrap_or(0).into()).min(sum_revoked_wh(charger));
             rest_wh -= write_off_wh;
             Some((charger, loan.minute, uncovered_wh as u32, unpaid_wh, write_off_wh))
         }));
-        accounts.sort_by_key(|&(charger, ..)| (node.is_in_good_standing(charger), Reverse(charger)));
+        accounts.sort_by_key(|&(charger, ..)| (node.is_active(charger), Reverse(charger)));
         // A signed write-off stands although a restored ledger lacks other advances. Only a close can lower it.
         let periods = loans.values().flat_map(|loan| &loan.periods);
         let revoked_periods = periods.filter(|period| member.find_decision(period.key_record).is_some());
@@ -302,8 +302,7 @@ impl<'a> Debts<'a> {
         for (charger, minute, uncovered_wh, unpaid_wh, signed_wh) in accounts {
             let added_wh = (unpaid_wh.min(sum_revoked_wh(charger)) - signed_wh).min(rest_wh).max(0);
             rest_wh -= added_wh;
-            let collectible_wh =
-                if node.is_in_good_standing(charger) { uncovered_wh - (signed_wh + added_wh) as u32 } else { 0 };
+            let collectible_wh = if node.is_active(charger) { uncovered_wh - (signed_wh + added_wh) as u32 } else { 0 };
             debts.extend((uncovered_wh > 0).then_some(Debt { charger, uncovered_wh, collectible_wh, minute }));
         }
         debts.sort_by_key(|debt| debt.charger);

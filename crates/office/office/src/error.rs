@@ -61,7 +61,7 @@ pub enum OfficeError {
          Validators that run release 0.3.0 or earlier never acknowledge it: upgrade them first, or pass --only-office if no \
          other copy of this office has enrolled a charger that this one does not know"
     )]
-    EnrolmentNotAccepted { charger: ChargerId, acknowledgement_count: usize, required_count: usize },
+    EnrollmentNotAccepted { charger: ChargerId, acknowledgement_count: usize, required_count: usize },
     #[error(
         "the validators of valley {0:?} are lost or retiring, so the sales of a new charger would never become final; \
          first report each lost charger with `office retire`, and choose other validators with `office validators publish`"

@@ -1,7 +1,7 @@
 //! Signs what decides which host a charger's earnings go to, so that phones can bring it back to a restored office.
 
 use cowbridge_protocol::codec::encode;
-use cowbridge_protocol::{Annex, ChargerId, PrivateRecord, RecordNumber};
+use cowbridge_protocol::{ChargerId, PrivateRecord, RecordMetadata, RecordNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::{Office, OfficeError};
@@ -21,8 +21,8 @@ pub enum HostEventKind {
     Handover { payee: String, held_length: u32 },
     /// The tenure that the handover at `handover_time` has ended consists of the entries before `first_sequence`.
     Position { handover_time: i64, first_sequence: u32 },
-    /// The tenures of `former_payee` that have ended at `handover_times` belong to `payee`. A tenure that returns after a
-    /// restore is not among them, because the treasurer has not seen it.
+    /// The tenures of `former_payee` that have ended at `handover_times` belong to `payee`. A tenure that returns after
+    /// a restore is not among them, because the treasurer has not seen it.
     Reassignment { former_payee: String, payee: String, handover_times: Vec<i64>, closed: ClosedEarnings },
     /// The payout correction `reference` belongs to the host at the time of the event.
     PayoutCorrection { reference: String },
@@ -42,7 +42,12 @@ impl Office {
     pub fn sign_host_events(&mut self, charger: ChargerId, events: &[HostEvent], time: i64) -> Result<(), OfficeError> {
         // Only release 0.4.0 read the other fields.
         let record = PrivateRecord::ChangeHost { charger, payee_hash: [0; 8], held_length: 0, is_correction: false };
-        self.sign_with_annex(&record, Annex { office_data: encode(&events), ..Annex::default() }, time).map(drop)
+        self.sign_with_metadata(
+            &record,
+            RecordMetadata { office_data: encode(&events), ..RecordMetadata::default() },
+            time,
+        )
+        .map(drop)
     }
 
     /// Returns the host records that any copy of the office has signed, in the order of their arrival.

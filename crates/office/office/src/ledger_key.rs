@@ -1,4 +1,4 @@
-//! When the ledger key changes, and under which key the office writes. See `journal/ledger-key.md`.
+//! When the ledger key changes, and under which key the office writes. See `journal/decisions/gossip/ledger-key.md`.
 
 use std::collections::BTreeSet;
 
@@ -33,7 +33,7 @@ impl LedgerKeyStatus {
         let waiting_chargers = office
             .node
             .list_key_recipients(change.id)
-            .filter(|&it| office.node.is_charger_in_good_standing(it) && !PendingLogs::new(office).is_unissued(it));
+            .filter(|&it| office.node.is_charger_active(it) && !PendingLogs::new(office).is_unissued(it));
         Some(Self {
             change_time: directory.get_roster().start_time + 60 * i64::from(change.minute),
             excluded_chargers: change.excluded_chargers.iter().map(|&it| directory.format_charger(it)).collect(),
@@ -68,7 +68,8 @@ impl<'a> LedgerKeyChanger<'a> {
         self.office.restored_selections.insert(charger, (log_length, id));
     }
 
-    /// Excludes `charger` from all later keys, for good. Before format 3 is active, the change waits for the activation.
+    /// Excludes `charger` from all later keys, for good. Before format 3 is active, the change waits for the
+    /// activation.
     pub fn report_theft(&mut self, charger: ChargerId, time: i64) -> Result<(), OfficeError> {
         let directory = self.office.node.get_replica().get_directory();
         directory.get_charger(charger).ok_or(OfficeError::UnusableCharger(charger))?;
@@ -136,7 +137,7 @@ impl<'a> LedgerKeyChanger<'a> {
         let chargers = node.get_replica().get_directory().list_chargers().map(|(charger, _)| charger);
         let is_stolen =
             |id| node.get_replica().get_directory().list_charger_logs(id).any(|log| registry.is_stolen(log));
-        chargers.filter(|&charger| !node.is_charger_in_good_standing(charger) || is_stolen(charger)).collect()
+        chargers.filter(|&charger| !node.is_charger_active(charger) || is_stolen(charger)).collect()
     }
 
     /// Returns the retired validators whose exclusion would leave a log without slack.
@@ -159,8 +160,8 @@ impl<'a> LedgerKeyChanger<'a> {
     }
 }
 
-/// Returns the newest key that every remaining charger named in `record` is known to hold; `None` is the founding key. A
-/// top-up reaches a phone without any sealed key, and must be spendable at once, even in a valley that is cut off.
+/// Returns the newest key that every remaining charger named in `record` is known to hold; `None` is the founding key.
+/// A top-up reaches a phone without any sealed key, and must be spendable at once, even in a valley that is cut off.
 pub(crate) fn choose_record_key(office: &Office, record: &PrivateRecord) -> Option<KeyId> {
     let amounts_wh = match record {
         // Any charger must be able to serve a new driver, and to refuse a revoked key. The record names no charger.
@@ -177,7 +178,7 @@ pub(crate) fn choose_record_key(office: &Office, record: &PrivateRecord) -> Opti
     let mut candidates = Some(Vec::from_iter(changes.list_changes())).filter(|changes| !changes.is_empty())?;
     let readers = amounts_wh.iter().map(|&(charger, _)| charger).filter(|&charger| {
         replica.get_directory().get_charger(charger).is_some()
-            && office.node.is_in_good_standing(charger)
+            && office.node.is_active(charger)
             && !changes.is_excluded(charger)
             && !PendingLogs::new(office).is_unissued(charger)
     });

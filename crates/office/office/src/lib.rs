@@ -37,7 +37,7 @@ mod planning;
 mod recovery;
 mod registry;
 mod release_publisher;
-mod repayment_slips;
+mod repayment_notifications;
 mod replacement;
 mod reservations;
 mod reserves;

@@ -8,8 +8,9 @@ use cowbridge_fba::QuorumPolicy;
 use cowbridge_node::{Disks, Identity, Network, Node, NodeError};
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    Annex, ChargerId, ChargerInfo, DriverId, FOUNDING_NUMBERS, Genesis, Grant, GrantKind, GrantValue, KeyId, LedgerKey,
-    MAX_AMOUNT_WH, MAX_GRANT_PART_COUNT, Openings, PrivateRecord, RESERVE, SecretKey, TopUpRequest, WalletUpdate,
+    ChargerId, ChargerInfo, DriverId, FOUNDING_NUMBERS, Genesis, Grant, GrantKind, GrantValue, KeyId, LedgerKey,
+    MAX_AMOUNT_WH, MAX_GRANT_PART_COUNT, Openings, PrivateRecord, RESERVE, RecordMetadata, SecretKey, TopUpRequest,
+    WalletUpdate,
 };
 use cowbridge_sync::Peer;
 
@@ -49,7 +50,7 @@ pub fn create_genesis(
     let ledger_key = LedgerKey(secret_key.derive("ledger key", &()));
     let genesis = Genesis::new(secret_key.get_public_key(), start_time, chargers, openings, &ledger_key);
     let network = genesis.roster.compute_network_id();
-    (genesis, Identity { network, peer: Peer::Office, secret_key, ledger_key, enrolment: None })
+    (genesis, Identity { network, peer: Peer::Office, secret_key, ledger_key, enrollment: None })
 }
 
 fn require_valid_parts(parts_wh: &[(ChargerId, u32)]) -> Result<(), OfficeError> {
@@ -158,8 +159,12 @@ impl Office {
                 require_valid_parts(&parts_wh)?;
                 let has_reserve_part = request.parts_wh.iter().any(|&(charger, _)| charger == RESERVE);
                 let terms = self.registry.members[&driver].describe_first_reserve().filter(|_| has_reserve_part);
-                let annex = Annex { value, office_data: terms.as_ref().map_or(Vec::new(), encode), ..Annex::default() };
-                self.sign_parts(driver, GrantKind::TopUp { reference: reference_hash }, &parts_wh, annex, time)?;
+                let metadata = RecordMetadata {
+                    value,
+                    office_data: terms.as_ref().map_or(Vec::new(), encode),
+                    ..RecordMetadata::default()
+                };
+                self.sign_parts(driver, GrantKind::TopUp { reference: reference_hash }, &parts_wh, metadata, time)?;
             }
             Some((credited, grant)) => {
                 let amount_wh = grant.sum_amount_wh();
@@ -194,16 +199,16 @@ impl Office {
         time: i64,
     ) -> Result<(), OfficeError> {
         require_valid_parts(parts_wh)?;
-        self.sign_parts(driver, kind, parts_wh, Annex { value, ..Annex::default() }, time)
+        self.sign_parts(driver, kind, parts_wh, RecordMetadata { value, ..RecordMetadata::default() }, time)
     }
 
-    /// Like [`Self::sign_grant`], but a part may be empty. It adds the parts to `annex`.
+    /// Like [`Self::sign_grant`], but a part may be empty. It adds the parts to `metadata`.
     pub(crate) fn sign_parts(
         &mut self,
         driver: DriverId,
         kind: GrantKind,
         parts_wh: &[(ChargerId, u32)],
-        annex: Annex,
+        metadata: RecordMetadata,
         time: i64,
     ) -> Result<(), OfficeError> {
         if !matches!(kind, GrantKind::TopUp { .. }) {
@@ -224,6 +229,6 @@ impl Office {
         let compute_part = |(charger, total_wh)| total_wh - member.totals_wh.get(charger).unwrap_or(&0);
         let parts_wh = totals_wh.iter().map(compute_part).collect();
         let grant = Grant { driver, kind, totals_wh: totals_wh.into_iter().collect() };
-        self.sign_with_annex(&PrivateRecord::Grant(grant), Annex { parts_wh, ..annex }, time).map(drop)
+        self.sign_with_metadata(&PrivateRecord::Grant(grant), RecordMetadata { parts_wh, ..metadata }, time).map(drop)
     }
 }

@@ -1,7 +1,7 @@
 //! Finds the chargers that have long been silent, or that report no working connector.
 //!
-//! A silence is measured against the sales of the charger's valley, not against the office's clock. So a closed road, an
-//! idle season or an office without updates makes no charger silent.
+//! A silence is measured against the sales of the charger's valley, not against the office's clock. So a closed road,
+//! an idle season or an office without updates makes no charger silent.
 
 use std::cmp::Reverse;
 
@@ -47,7 +47,8 @@ fn find_entry_time(office: &Office, charger: ChargerId, time: i64) -> Option<i64
     (entry_time <= time + DAY_S).then_some(entry_time.min(time))
 }
 
-/// Returns when the charger last showed that it runs, or was last declared unavailable. `None` if it has signed nothing.
+/// Returns when the charger last showed that it runs, or was last declared unavailable. `None` if it has signed
+/// nothing.
 pub(crate) fn find_last_activity_time(
     office: &Office,
     charger: ChargerId,
@@ -76,17 +77,17 @@ fn find_reference_time(entry_times: &[(Reverse<i64>, ChargerId)], charger: Charg
 pub(crate) fn detect_outages(office: &Office, time: i64) -> Vec<(ChargerId, Vec<Outage>)> {
     let directory = office.node.get_replica().get_directory();
     let list_entry_times = |chargers: &mut dyn Iterator<Item = ChargerId>| {
-        let chargers = chargers.filter(|&charger| office.node.is_in_good_standing(charger));
+        let chargers = chargers.filter(|&charger| office.node.is_active(charger));
         let mut times =
             Vec::from_iter(chargers.filter_map(|id| Some((Reverse(find_entry_time(office, id, time)?), id))));
         times.sort_unstable();
         times
     };
-    let all_entry_times = std::cell::LazyCell::new(|| list_entry_times(&mut office.list_chargers_in_good_standing()));
+    let all_entry_times = std::cell::LazyCell::new(|| list_entry_times(&mut office.list_active_chargers()));
     let mut changes = Vec::new();
     for (_, valley) in directory.get_valleys().list_valleys() {
         let entry_times = list_entry_times(&mut valley.logs.iter().copied());
-        for &charger in valley.logs.iter().filter(|&&charger| office.node.is_in_good_standing(charger)) {
+        for &charger in valley.logs.iter().filter(|&&charger| office.node.is_active(charger)) {
             let announced = directory.get_outages().list_outages(charger);
             let find_announced = |cause| announced.iter().copied().find(|outage| outage.cause == cause);
             let create_outage = |cause, start_time| Outage { cause, start_time, end_time: None, recall: None };

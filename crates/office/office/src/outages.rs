@@ -51,10 +51,7 @@ impl<'a> ChargerOutages<'a> {
 
     /// Returns the outages of chargers in good standing that have not ended, by charger.
     pub fn list_outages(self, time: i64) -> Vec<(ChargerId, Outage)> {
-        self.get_outages()
-            .list_current(time)
-            .filter(|&(charger, _)| self.office.node.is_in_good_standing(charger))
-            .collect()
+        self.get_outages().list_current(time).filter(|&(charger, _)| self.office.node.is_active(charger)).collect()
     }
 
     /// Returns the declared outages of abandoned logs, for the successor logs that no later record has named.
@@ -79,8 +76,8 @@ impl<'a> ChargerOutages<'a> {
         self.get_outages().find_outage(charger, time).is_none()
     }
 
-    /// Returns whether the office recalls all credit at `charger`. It stops early enough for its withdrawals to be there
-    /// by the end of the outage.
+    /// Returns whether the office recalls all credit at `charger`. It stops early enough for its withdrawals to be
+    /// there by the end of the outage.
     pub(crate) fn is_recalling(self, charger: ChargerId, time: i64) -> bool {
         self.get_outages().list_outages(charger).iter().any(|outage| {
             outage.recall.is_some_and(|recall| recall.signing_time <= time)
@@ -131,8 +128,8 @@ impl<'a> ChargerOutages<'a> {
         newest.filter_map(|number| self.office.read_signed_record(number)).collect()
     }
 
-    /// Returns the outages of `charger` once it is declared unavailable in `times`. That is the last one, and replaces the
-    /// declarations that overlap it. Signs nothing.
+    /// Returns the outages of `charger` once it is declared unavailable in `times`. That is the last one, and replaces
+    /// the declarations that overlap it. Signs nothing.
     pub fn draft_declaration(
         self,
         charger: ChargerId,
@@ -141,7 +138,7 @@ impl<'a> ChargerOutages<'a> {
     ) -> Result<Vec<Outage>, OfficeError> {
         let Range { start: start_time, end: end_time } = times;
         let directory = self.office.node.get_replica().get_directory();
-        if directory.get_charger(charger).is_none() || !self.office.node.is_in_good_standing(charger) {
+        if directory.get_charger(charger).is_none() || !self.office.node.is_active(charger) {
             return Err(OfficeError::UnusableCharger(charger));
         }
         let mut outages = Vec::from(self.get_outages().list_outages(charger));
@@ -245,7 +242,8 @@ impl<'a> OutageAnnouncer<'a> {
     }
 }
 
-/// The credit enters each driver's reserve once the entry of `source` is final, and returns from there to other chargers.
+/// The credit enters each driver's reserve once the entry of `source` is final, and returns from there to other
+/// chargers.
 fn recall_credit(office: &mut Office, source: ChargerId, time: i64) -> Result<(), OfficeError> {
     let minute = office.node.get_replica().get_directory().get_roster().count_minutes(time);
     for driver in CreditPositions::new(office).list_drivers_at(source) {

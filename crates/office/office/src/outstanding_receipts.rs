@@ -38,20 +38,20 @@ impl<'a> OutstandingReceipts<'a> {
         let (ReceiptWait { due_time, cut_off_time, known_length }, replica) = (wait, self.office.node.get_replica());
         let has_pending_entries =
             known_length.max(replica.get_held_length(charger)) > replica.get_final_length(charger);
-        self.office.node.is_in_good_standing(charger)
+        self.office.node.is_active(charger)
             && (self.is_valley_cut_off(charger, due_time)
                 || cut_off_time.is_some_and(|cut_off_time| time < cut_off_time + MAX_FINALITY_DELAY_S)
                 || has_pending_entries && time < cut_off_time.unwrap_or(due_time) + MAX_PENDING_EXTENSION_S)
     }
 
-    /// Returns whether the other chargers in service in the valley of `charger` last signed well before `due_time`, while
-    /// other valleys went on selling.
+    /// Returns whether the other chargers in service in the valley of `charger` last signed well before `due_time`,
+    /// while other valleys went on selling.
     pub fn is_valley_cut_off(self, charger: ChargerId, due_time: i64) -> bool {
         let directory = self.office.node.get_replica().get_directory();
         let logs = || directory.list_chargers().map(|(log, _)| log).filter(|&log| log != charger);
         let is_neighbor = |&log: &ChargerId| {
             directory.get_valleys().find_valley(log) == directory.get_valleys().find_valley(charger)
-                && self.office.node.is_in_good_standing(log)
+                && self.office.node.is_active(log)
                 && !self.office.books.retiring_chargers.contains(&log)
                 && !PendingLogs::new(self.office).is_unissued(log)
         };

@@ -123,7 +123,7 @@ impl<'a> PendingEntries<'a> {
             replica.get_checked_state(charger).is_some_and(|state| state.find_account(driver).is_some())
         };
         let chargers =
-            replica.list_log_ids().filter(has_account).filter(|&charger| self.office.node.is_in_good_standing(charger));
+            replica.list_log_ids().filter(has_account).filter(|&charger| self.office.node.is_active(charger));
         Vec::from_iter(chargers.map(|charger| {
             let mut sales = self.list_pending_sales(charger);
             sales.sessions.retain(|session| session.driver == driver);

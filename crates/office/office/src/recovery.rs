@@ -141,21 +141,23 @@ impl<'a> RecordRecovery<'a> {
                 is_complete = false;
                 continue;
             };
-            let (content, annex) = record.value.read_annexed(&identity.network, replica.get_ledger_keys()).unzip();
+            let (content, metadata) =
+                record.value.read_with_metadata(&identity.network, replica.get_ledger_keys()).unzip();
             let start_time = replica.get_directory().get_roster().start_time;
-            let annex = annex.flatten();
-            let is_rotation = annex.as_ref().is_some_and(|annex| annex.is_rotation);
-            let value = annex.as_ref().and_then(|annex| annex.value);
+            let metadata = metadata.flatten();
+            let is_rotation = metadata.as_ref().is_some_and(|metadata| metadata.is_rotation);
+            let value = metadata.as_ref().and_then(|metadata| metadata.value);
             let has_terms = matches!(content, Some(PrivateRecord::Grant(_)))
-                && annex.as_ref().is_some_and(|annex| !annex.office_data.is_empty());
+                && metadata.as_ref().is_some_and(|metadata| !metadata.office_data.is_empty());
             let reserve_terms = has_terms.then(|| self.office.read_office_data(number)).flatten();
-            let (time, parts_wh) = annex.map(|annex| (start_time + i64::from(annex.elapsed_s), annex.parts_wh)).unzip();
+            let (time, parts_wh) =
+                metadata.map(|metadata| (start_time + i64::from(metadata.elapsed_s), metadata.parts_wh)).unzip();
             let record = ReadRecord { number, content, time, parts_wh, is_rotation, value, reserve_terms };
             if let Some(conflict) = self.check_foreign_record(&record) {
                 self.report_conflict(conflict);
             }
             if !self.office.guard.known.contains(&number) {
-                ChargerLifecycle::new(self.office).avoid_foreign_enrolment(number);
+                ChargerLifecycle::new(self.office).avoid_foreign_enrollment(number);
             }
             self.office.registry.apply(record);
         }
@@ -181,7 +183,7 @@ impl<'a> RecordRecovery<'a> {
 
     fn find_contested_index(&self, number: RecordNumber) -> Option<ChargerId> {
         let replica = self.office.node.get_replica();
-        let (charger, _) = replica.read_record(number)?.value.read_public()?.get_enrolment()?;
+        let (charger, _) = replica.read_record(number)?.value.read_public()?.get_enrollment()?;
         replica.get_directory().is_contested(charger).then_some(charger)
     }
 
@@ -257,7 +259,8 @@ impl<'a> RecordRecovery<'a> {
     }
 
     /// Signs the sum wherever two copies of the office have each raised a driver's total from the same base, because a
-    /// charger deposits only the greater. It adds no credit, so repeating it is harmless. Returns the number of records.
+    /// charger deposits only the greater. It adds no credit, so repeating it is harmless. Returns the number of
+    /// records.
     pub fn sign_corrections(&mut self, time: i64) -> Result<usize, OfficeError> {
         let accounts = Vec::from_iter(self.office.registry.understated_totals_wh.keys().copied());
         let groups =

@@ -71,7 +71,8 @@ impl Member {
         self.totals_wh.get(&charger).unwrap_or(&0) - self.missing_wh.get(&charger).unwrap_or(&0)
     }
 
-    /// Returns the later key records that state another key than `key_record`, which is `None` for a founder's first key.
+    /// Returns the later key records that state another key than `key_record`, which is `None` for a founder's first
+    /// key.
     pub(crate) fn list_revocations(
         &self,
         key_record: Option<RecordNumber>,
@@ -102,7 +103,7 @@ impl Member {
     }
 }
 
-/// A record as the office reads it. The fields from `time` on are from its annex.
+/// A record as the office reads it. The fields from `time` on are from its metadata.
 pub(crate) struct ReadRecord {
     pub number: RecordNumber,
     /// `None` for a public record.
@@ -124,7 +125,8 @@ fn find_driver(record: &PrivateRecord) -> Option<DriverId> {
     }
 }
 
-/// Apart from `public_record_times` and `changed_drivers`, its state does not depend on the order in which records arrive.
+/// Apart from `public_record_times` and `changed_drivers`, its state does not depend on the order in which records
+/// arrive.
 #[derive(Default)]
 pub struct Registry {
     /// The applied and the deferred records.
@@ -182,7 +184,8 @@ impl Registry {
         registry
     }
 
-    /// Adds a driver whom only a redemption has introduced. Their `key` is in no index, so it opens no account at the office.
+    /// Adds a driver whom only a redemption has introduced. Their `key` is in no index, so it opens no account at the
+    /// office.
     pub(crate) fn add_guest(&mut self, driver: DriverId, key: PublicKey) {
         self.members.entry(driver).or_insert_with(|| {
             self.changed_drivers.push(driver);
@@ -395,7 +398,7 @@ mod tests {
 
     #[test]
     fn version_1_grants_get_their_parts_in_any_order_of_arrival() {
-        // The last grant has an annex, and its office lacked record 1.
+        // The last grant has metadata, and its office lacked record 1.
         let grants = [(0, 100, None), (1, 300, None), (1 << 44, 500, Some(vec![400]))];
         for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
             let mut registry = Registry::default();

@@ -59,7 +59,7 @@ impl<'a> ReleasePublisher<'a> {
                     .find_charger_report(charger)
                     .is_none_or(|(report, _)| report.software_version < version)
         };
-        self.office.list_chargers_in_good_standing().filter(is_outdated).collect()
+        self.office.list_active_chargers().filter(is_outdated).collect()
     }
 
     pub(crate) fn withdraw_unneeded_files(&mut self, time: i64) -> Result<(), OfficeError> {

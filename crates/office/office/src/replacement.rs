@@ -59,7 +59,7 @@ impl<'a> Destinations<'a> {
     pub fn can_hold_credit(self, charger: ChargerId) -> bool {
         let is_enrolled = self.office.node.get_replica().get_directory().get_charger(charger).is_some();
         is_enrolled
-            && self.office.node.is_in_good_standing(charger)
+            && self.office.node.is_active(charger)
             && !self.is_retiring(charger)
             && !self.is_abandoned_successor(charger)
     }
@@ -89,7 +89,7 @@ impl<'a> Destinations<'a> {
     pub fn list_unavailable_chargers(self) -> UnavailableChargers {
         let (office, directory) = (self.office, self.office.node.get_replica().get_directory());
         let is_usable =
-            |&charger: &ChargerId| directory.get_charger(charger).is_some() && office.node.is_in_good_standing(charger);
+            |&charger: &ChargerId| directory.get_charger(charger).is_some() && office.node.is_active(charger);
         let retiring = office.books.retiring_chargers.iter().chain(&office.registry.stolen_chargers).copied();
         let unissued = PendingLogs::new(office).list_unissued();
         let uninstalled =
@@ -112,8 +112,9 @@ impl<'a> Destinations<'a> {
         candidates.find(|&id| self.can_hold_credit(id)).unwrap_or(charger)
     }
 
-    /// Returns installed chargers in good standing with a weight each, heaviest first: the successor of `stranded_at`, or else
-    /// those that hold most of the driver's credit, or else one that the driver has used, or else the busiest in its valley.
+    /// Returns installed chargers in good standing with a weight each, heaviest first: the successor of `stranded_at`,
+    /// or else those that hold most of the driver's credit, or else one that the driver has used, or else the busiest
+    /// in its valley.
     pub fn choose_destinations(self, driver: DriverId, stranded_at: ChargerId) -> Vec<(ChargerId, i64)> {
         let successor = self.redirect_credit(stranded_at);
         if successor != stranded_at {
@@ -180,7 +181,8 @@ impl<'a> Replacements<'a> {
         logs
     }
 
-    /// `revision` must grow with each change of the retiring chargers, also across restarts. `time` is that of its commit.
+    /// `revision` must grow with each change of the retiring chargers, also across restarts. `time` is that of its
+    /// commit.
     pub fn set_retirement_revision(&mut self, revision: u64, time: i64) {
         self.office.books.retirement_revision = revision;
         self.office.books.retirement_revision_time = time;
@@ -250,12 +252,7 @@ impl<'a> Replacements<'a> {
     }
 
     fn list_stopped_logs(&self) -> Vec<ChargerId> {
-        self.office
-            .node
-            .get_replica()
-            .list_log_ids()
-            .filter(|&log| !self.office.node.is_in_good_standing(log))
-            .collect()
+        self.office.node.get_replica().list_log_ids().filter(|&log| !self.office.node.is_active(log)).collect()
     }
 
     /// Returns what has not been replaced, by charger and then driver.

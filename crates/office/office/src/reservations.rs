@@ -50,7 +50,7 @@ impl<'a> IndexReservations<'a> {
     pub fn list_statuses(self, machine_key: [u8; 32]) -> impl Iterator<Item = ReservationStatus> {
         let (node, replica) = (&self.office.node, self.office.node.get_replica());
         let mut validators = node.collect_members();
-        validators.retain(|&id| node.is_charger_in_good_standing(id) && !PendingLogs::new(self.office).is_unissued(id));
+        validators.retain(|&id| node.is_charger_active(id) && !PendingLogs::new(self.office).is_unissued(id));
         let reservations = replica.get_directory().list_open_reservations();
         reservations.filter(move |(_, held)| held.machine_key == machine_key).map(move |(number, &reservation)| {
             let has_acknowledged = |&&validator: &&ChargerId| {

@@ -1,15 +1,15 @@
 //! The credit that online drivers keep at the office, and that it grants to chargers at their wallets' request.
 //!
-//! Such a grant is of kind `Settlement`: it takes as much from the reserve as it grants, so it raises no cap and needs no
-//! finality. Credit enters the reserve with a top-up, or by a recall once that is final.
+//! Such a grant is of kind `Settlement`: it takes as much from the reserve as it grants, so it raises no cap and needs
+//! no finality. Credit enters the reserve with a top-up, or by a recall once that is final.
 
 use std::cmp::Reverse;
 
 use cowbridge_placement::ReservePlan;
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    Annex, ChargerId, DriverId, GrantKind, MAX_AMOUNT_WH, MAX_GRANT_PART_COUNT, PrivateRecord, RESERVE, Recall,
-    RecordNumber, STEP_WH, TopUpRequest, merge_parts,
+    ChargerId, DriverId, GrantKind, MAX_AMOUNT_WH, MAX_GRANT_PART_COUNT, PrivateRecord, RESERVE, Recall,
+    RecordMetadata, RecordNumber, STEP_WH, TopUpRequest, merge_parts,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ const MAX_DAILY_GRANT_COUNT: usize = 16;
 const MAX_DAILY_REFILL_COUNT: usize = 4;
 const MAX_RETURN_PART_COUNT: usize = 6;
 
-/// What a grant states about the request that has caused it, in [`Annex::office_data`].
+/// What a grant states about the request that has caused it, in [`RecordMetadata::office_data`].
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct ReserveTerms {
     /// All that grants have taken from the reserve, this one included. A restored office thus needs only the latest
@@ -126,7 +126,8 @@ impl<'a> Reserves<'a> {
         !member.is_closed && (member.key.is_none() || !is_silent || !(self.holds_most_credit(driver) || has_charged()))
     }
 
-    /// Returns whether the reserve exceeds the driver's other credit. A driver who buys nothing may then have been refused.
+    /// Returns whether the reserve exceeds the driver's other credit. A driver who buys nothing may then have been
+    /// refused.
     fn holds_most_credit(self, driver: DriverId) -> bool {
         2 * i64::from(self.get_reserve_wh(driver)) > CreditPositions::new(self.office).sum_credit_wh(driver)
     }
@@ -253,7 +254,7 @@ impl<'a> Reserves<'a> {
         }
         for &(charger, surplus_wh) in &plan.surpluses_wh {
             let is_source = self.office.node.get_replica().has_log(charger)
-                && self.office.node.is_in_good_standing(charger)
+                && self.office.node.is_active(charger)
                 && !is_protected(charger)
                 && ChargerOutages::new(self.office).is_available(charger, time)
                 && find_pending_recall(self.office, driver, charger).is_none()
@@ -307,8 +308,8 @@ impl<'a> ReserveRequests<'a> {
                 office.sign_private(&PrivateRecord::Recall(recall), time)?;
             }
             let parts_wh = if grant.parts_wh.is_empty() { &[(RESERVE, 0)] } else { &grant.parts_wh[..] };
-            let annex = Annex { office_data: encode(&terms), ..Annex::default() };
-            office.sign_parts(driver, GrantKind::Settlement, parts_wh, annex, time)
+            let metadata = RecordMetadata { office_data: encode(&terms), ..RecordMetadata::default() };
+            office.sign_parts(driver, GrantKind::Settlement, parts_wh, metadata, time)
         })?;
         Ok(grant)
     }

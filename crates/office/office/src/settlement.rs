@@ -104,9 +104,10 @@ impl<'a> Settlements<'a> {
         Self { office }
     }
 
-    /// Sets how much of each top-up stays at the office, to repay advances as soon as they are final. With the default of
-    /// 0, the next top-up repays them. A reserve frees caps sooner where drivers top up rarely; otherwise it serves no
-    /// more and costs more bytes, and a cut-off valley cannot spend it. See `journal/settling-advances.md`.
+    /// Sets how much of each top-up stays at the office, to repay advances as soon as they are final. With the default
+    /// of 0, the next top-up repays them. A reserve frees caps sooner where drivers top up rarely; otherwise it serves
+    /// no more and costs more bytes, and a cut-off valley cannot spend it. See
+    /// `journal/decisions/credit/settling-advances.md`.
     pub fn set_reserve_percent(&mut self, reserve_percent: u8, time: i64) -> Result<(), OfficeError> {
         if reserve_percent > 100 {
             return Err(OfficeError::ReserveTooLarge { reserve_percent });
@@ -210,16 +211,16 @@ impl<'a> Settlements<'a> {
         self.office.node.get_replica().get_directory().get_roster().count_minutes(time)
     }
 
-    /// Tells chargers and the wallet which debts the office will not collect, and returns to the reserve what the driver
-    /// has repaid of forgiven advances. The driver can use no charger that is owed a write-off, so the office repays it
-    /// once that charger can no longer lend under a revoked key.
+    /// Tells chargers and the wallet which debts the office will not collect, and returns to the reserve what the
+    /// driver has repaid of forgiven advances. The driver can use no charger that is owed a write-off, so the office
+    /// repays it once that charger can no longer lend under a revoked key.
     fn forgive_debts(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
         let DebtAssessment { debts, returnable_wh, open_session_minute, .. } =
             Debts::new(self.office).assess_debts(driver);
         let is_settled =
             open_session_minute.is_none_or(|minute| self.count_minutes(time).abs_diff(minute) >= CLOSE_TIMEOUT_MINUTES);
         let mut amounts_wh = Vec::from_iter(debts.iter().map(|debt| (debt.charger, debt.compute_write_off_wh())));
-        amounts_wh.retain(|&(charger, amount_wh)| amount_wh > 0 && self.office.node.is_in_good_standing(charger));
+        amounts_wh.retain(|&(charger, amount_wh)| amount_wh > 0 && self.office.node.is_active(charger));
         let is_repayable = |&mut (charger, _): &mut (ChargerId, u32)| {
             is_settled
                 && Destinations::new(self.office).can_hold_credit(charger)
@@ -317,7 +318,7 @@ impl<'a> Settlements<'a> {
         sources.retain_mut(|(charger, credit_wh)| {
             let state = &self.office.books.states[*charger];
             *credit_wh -= i64::from(state.get_advances().get_debt_wh(driver));
-            let is_usable = *credit_wh > 0 && self.office.node.is_in_good_standing(*charger);
+            let is_usable = *credit_wh > 0 && self.office.node.is_active(*charger);
             let pending = find_pending_recall(self.office, driver, *charger).filter(|_| is_usable);
             let recent = pending.filter(|recall| minute.abs_diff(recall.minute) < RECALL_TIMEOUT_MINUTES);
             missing_wh -= recent.map_or(0, |recall| (*credit_wh).min(recall.limit_wh.into()));

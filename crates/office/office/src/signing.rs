@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use cowbridge_protocol::codec::Reader;
 use cowbridge_protocol::{
-    Annex, ChargerId, DriverId, Epoch, LedgerKey, PrivateRecord, PublicRecord, Record, RecordContent, RecordNumber,
-    Stream,
+    ChargerId, DriverId, Epoch, LedgerKey, PrivateRecord, PublicRecord, Record, RecordContent, RecordMetadata,
+    RecordNumber, Stream,
 };
 use serde::de::DeserializeOwned;
 
@@ -231,14 +231,16 @@ impl Office {
     }
 
     pub(crate) fn sign_private(&mut self, record: &PrivateRecord, time: i64) -> Result<Arc<Record>, OfficeError> {
-        self.sign_with_annex(record, Annex::default(), time)
+        self.sign_with_metadata(record, RecordMetadata::default(), time)
     }
 
-    /// Returns the plaintext of [`Annex::office_data`], or `None` if the record is missing or states no such value.
+    /// Returns the plaintext of [`RecordMetadata::office_data`], or `None` if the record is missing or states no such
+    /// value.
     pub fn read_office_data<T: DeserializeOwned>(&self, number: RecordNumber) -> Option<T> {
         let (replica, network) = (self.node.get_replica(), &self.node.get_identity().network);
-        let (_, annex) = replica.read_record(number)?.value.read_annexed(network, replica.get_ledger_keys())?;
-        let mut data = annex?.office_data;
+        let (_, metadata) =
+            replica.read_record(number)?.value.read_with_metadata(network, replica.get_ledger_keys())?;
+        let mut data = metadata?.office_data;
         self.apply_office_keystream(number, &mut data);
         Reader::new(&data).read_value().ok()
     }
@@ -250,16 +252,17 @@ impl Office {
         key.apply_keystream(Stream::Record, 0, 0, &identity.network, data);
     }
 
-    /// Sets the annex's time, and encrypts its `office_data`.
-    pub(crate) fn sign_with_annex(
+    /// Sets the metadata's time, and encrypts its `office_data`.
+    pub(crate) fn sign_with_metadata(
         &mut self,
         record: &PrivateRecord,
-        annex: Annex,
+        metadata: RecordMetadata,
         time: i64,
     ) -> Result<Arc<Record>, OfficeError> {
         let directory = self.node.get_replica().get_directory();
         let (start_time, format) = (directory.get_roster().start_time, directory.get_active_format());
-        let mut annex = Annex { elapsed_s: time.saturating_sub(start_time).clamp(0, u32::MAX.into()) as u32, ..annex };
+        let mut metadata =
+            RecordMetadata { elapsed_s: time.saturating_sub(start_time).clamp(0, u32::MAX.into()) as u32, ..metadata };
         // A charger sells under a revoked key, and lends under an old allowance, until the record arrives.
         let is_urgent = match record {
             PrivateRecord::DriverKey { driver, .. } => {
@@ -270,14 +273,14 @@ impl Office {
         let key_id = choose_record_key(self, record);
         self.sign_record(
             |number, office| {
-                office.apply_office_keystream(number, &mut annex.office_data);
+                office.apply_office_keystream(number, &mut metadata.office_data);
                 let replica = office.node.get_replica();
                 let (network, keys) = (replica.get_directory().get_network(), replica.get_ledger_keys());
                 if let Some(id) = key_id {
-                    return RecordContent::new_rekeyed(number, (record, &annex), is_urgent, network, (keys, id));
+                    return RecordContent::new_rekeyed(number, (record, &metadata), is_urgent, network, (keys, id));
                 }
                 let key = keys.get_founding_key();
-                let content = RecordContent::new_annexed(number, record, &annex, format, network, key);
+                let content = RecordContent::new_with_metadata(number, record, &metadata, format, network, key);
                 content.set_urgency(is_urgent, network, key)
             },
             time,

@@ -46,7 +46,8 @@ pub struct ValleyValidators {
     pub outdated: Vec<String>,
     /// The convicted and retired chargers whose credit waits, because too few validators of their logs run.
     pub unreplaceable: Vec<String>,
-    /// Whether half of the slack is lost or about to be retired, or half of the tolerated Byzantine validators are convicted.
+    /// Whether half of the slack is lost or about to be retired, or half of the tolerated Byzantine validators are
+    /// convicted.
     pub needs_new_plan: bool,
     pub has_earlier_open_plan: bool,
     /// The chargers in good standing whose switch to `plan` is not final at the office.
@@ -159,7 +160,7 @@ impl<'a> ValidatorSets<'a> {
         self.office.run_waiting_reads();
         let (directory, set) = (self.office.node.get_replica().get_directory(), &status.quorum_set);
         let (usable, stopped): (Vec<_>, Vec<_>) =
-            set.collect_nodes().into_iter().partition(|&id| self.office.node.is_charger_in_good_standing(id));
+            set.collect_nodes().into_iter().partition(|&id| self.office.node.is_charger_active(id));
         let (convicted, retired): (Vec<_>, Vec<_>) =
             stopped.iter().partition(|&&id| self.office.node.find_conviction(id).is_some());
         let absent = usable.iter().copied().filter(|id| status.silent_validators.contains(id));
@@ -239,8 +240,8 @@ impl<'a> PlanPublisher<'a> {
         Ok(self.office.sign_public(&record, time)?.value.number)
     }
 
-    /// Closes the earlier plans of each valley whose new validators have accepted all that the old ones decided. Without
-    /// `ignores_unswitched_logs`, every log in good standing must have switched too. Returns those valleys.
+    /// Closes the earlier plans of each valley whose new validators have accepted all that the old ones decided.
+    /// Without `ignores_unswitched_logs`, every log in good standing must have switched too. Returns those valleys.
     ///
     /// It waits while a charger runs a release that could not read the ratifications that follow.
     pub fn close_plans(&mut self, ignores_unswitched_logs: bool, time: i64) -> Result<Vec<String>, OfficeError> {

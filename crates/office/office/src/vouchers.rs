@@ -1,14 +1,14 @@
 //! Issues, blocks and reissues vouchers.
 //!
-//! A code derives from the office's secret, its batch and its number, and every page states those. So an office with only
-//! its secret and the ledger can print any voucher again.
+//! A code derives from the office's secret, its batch and its number, and every page states those. So an office with
+//! only its secret and the ledger can print any voucher again.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    Annex, CODE_ALPHABET, ChargerId, Claim, DriverId, LedgerFormat, PrivateRecord, RecordNumber, VOUCHER_PAGE_LENGTH,
-    VoucherBlock, VoucherCode, VoucherHash, VoucherPage, VoucherTicket, is_guest,
+    CODE_ALPHABET, ChargerId, Claim, DriverId, LedgerFormat, PrivateRecord, RecordMetadata, RecordNumber,
+    VOUCHER_PAGE_LENGTH, VoucherBlock, VoucherCode, VoucherHash, VoucherPage, VoucherTicket, is_guest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -82,8 +82,8 @@ impl<'a> Vouchers<'a> {
         logs.map(|(log, vouchers)| (log, vouchers.list_redemptions()))
     }
 
-    /// Returns the vouchers that the stopped `log` has redeemed on any branch that can become final or that the office holds,
-    /// or `None` until those branches are known.
+    /// Returns the vouchers that the stopped `log` has redeemed on any branch that can become final or that the office
+    /// holds, or `None` until those branches are known.
     fn list_possible_redemptions(self, log: ChargerId, heads: Vec<Claim>) -> Option<HashSet<VoucherHash>> {
         let (replica, state) = (self.office.node.get_replica(), &self.office.books.states[log]);
         let length = replica.get_held_length(log);
@@ -158,8 +158,8 @@ impl<'a> VoucherIssuer<'a> {
     fn sign_page(&mut self, page: VoucherPage, terms: &PageTerms, time: i64) -> Result<(), OfficeError> {
         let compute_hash = |&number: &u16| Vouchers::new(self.office).compute_hash(page.charger, &terms.batch, number);
         let page = VoucherPage { hashes: terms.numbers.iter().map(compute_hash).collect(), ..page };
-        let annex = Annex { office_data: encode(terms), ..Annex::default() };
-        self.office.sign_with_annex(&PrivateRecord::VoucherPage(page), annex, time).map(drop)
+        let metadata = RecordMetadata { office_data: encode(terms), ..RecordMetadata::default() };
+        self.office.sign_with_metadata(&PrivateRecord::VoucherPage(page), metadata, time).map(drop)
     }
 
     /// Makes each charger refuse its vouchers among `hashes`, once the record arrives there. It cannot be undone.
@@ -179,13 +179,13 @@ impl<'a> VoucherIssuer<'a> {
         })
     }
 
-    /// Makes the codes of a stopped log's unredeemed vouchers valid at its successor. Call it regularly, and never while
-    /// records may be lost.
+    /// Makes the codes of a stopped log's unredeemed vouchers valid at its successor. Call it regularly, and never
+    /// while records may be lost.
     pub(crate) fn reissue_stranded_vouchers(&mut self, time: i64) -> Result<(), OfficeError> {
         let logs = BTreeSet::from_iter(self.office.registry.vouchers.pages.values().map(|page| page.charger));
         for log in logs {
             let successor = Destinations::new(self.office).redirect_credit(log);
-            if successor != log && !self.office.node.is_in_good_standing(log) {
+            if successor != log && !self.office.node.is_active(log) {
                 self.office.catch_up_books()?;
                 self.reissue_vouchers_of(log, successor, time)?;
             }
@@ -217,8 +217,8 @@ impl<'a> VoucherIssuer<'a> {
         reissues.into_iter().try_for_each(|(page, terms)| self.sign_page(page, &terms, time))
     }
 
-    /// Gives a guest the key record that any grant needs. If two keys have that number, it blocks the account instead, and a
-    /// clerk decides with `replace-phone`.
+    /// Gives a guest the key record that any grant needs. If two keys have that number, it blocks the account instead,
+    /// and a clerk decides with `replace-phone`.
     pub fn enroll_guest(&mut self, driver: DriverId, time: i64) -> Result<(), OfficeError> {
         if !is_guest(driver) || self.office.get_member(driver)?.key_record.is_some() {
             return Ok(());

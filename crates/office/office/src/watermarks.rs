@@ -1,5 +1,5 @@
 //! Tells chargers what the office has backed up, which is all that they may prune. See
-//! `journal/snapshots-and-pruning.md`.
+//! `journal/decisions/charger/snapshots-and-pruning.md`.
 
 use cowbridge_node::Replica;
 use cowbridge_protocol::{BLOCK_LENGTH, BackupWatermark, ChargerId, LedgerFormat, PrivateRecord};
@@ -7,8 +7,8 @@ use cowbridge_scenario::DAY_S;
 
 use crate::{Alarm, AlarmKind, Office, OfficeError};
 
-/// A backup gets its watermark only from one that is this much newer. Backups of one sitting tend to share a disk, or to be
-/// trials that nobody keeps. It also bounds the rate of watermarks, which have a length per log.
+/// A backup gets its watermark only from one that is this much newer. Backups of one sitting tend to share a disk, or
+/// to be trials that nobody keeps. It also bounds the rate of watermarks, which have a length per log.
 pub const WATERMARK_DELAY_S: u64 = 7 * DAY_S as u64;
 
 pub struct Watermarks<'a> {
@@ -23,8 +23,8 @@ impl Office {
             && replica.list_log_ids().any(|log| replica.get_applied_length(log) >= BLOCK_LENGTH)
     }
 
-    /// Describes a backup of `time` whose ledger reads as `restored`. A backup has no guard, so what is final comes from
-    /// the office itself.
+    /// Describes a backup of `time` whose ledger reads as `restored`. A backup has no guard, so what is final comes
+    /// from the office itself.
     pub fn describe_backup(&self, restored: &Replica, time: i64) -> BackupWatermark {
         let replica = self.node.get_replica();
         let count_blocks = |log| {
@@ -75,8 +75,8 @@ impl<'a> Watermarks<'a> {
         Self { office }
     }
 
-    /// Signs the `watermark` of a verified backup, once a newer backup is verified too. Returns whether it has: it skips one
-    /// that adds nothing to the last.
+    /// Signs the `watermark` of a verified backup, once a newer backup is verified too. Returns whether it has: it
+    /// skips one that adds nothing to the last.
     pub fn publish_watermark(self, watermark: BackupWatermark, time: i64) -> Result<bool, OfficeError> {
         let is_due = self.office.node.get_replica().read_backup_watermark().is_none_or(|previous| {
             // Chargers may have pruned up to the last one, so the oldest permitted backup must hold all of that.

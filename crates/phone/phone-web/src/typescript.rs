@@ -19,7 +19,7 @@ fn typescript_declarations_are_current() {
         Relocation::decl,
         OutageCause::decl,
         Outage::decl,
-        Outlook::decl,
+        FundingStatus::decl,
         TripPlan::decl,
         TariffRate::decl,
         ConnectorPrice::decl,

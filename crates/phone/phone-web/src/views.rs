@@ -77,7 +77,7 @@ fn describe_relocation(relocation: &cowbridge_phone::Relocation) -> Relocation {
 
 #[derive(Serialize, TS)]
 #[serde(remote = "PlanOutlook", rename_all = "snake_case", tag = "outlook")]
-pub(crate) enum Outlook {
+pub(crate) enum FundingStatus {
     Funded,
     Expected {
         arrival_time: i64,
@@ -133,8 +133,8 @@ pub(crate) struct TripPlan {
     charger: ChargerId,
     amount_wh: u32,
     stop_time: Option<i64>,
-    #[serde(with = "Outlook")]
-    #[ts(as = "Outlook")]
+    #[serde(with = "FundingStatus")]
+    #[ts(as = "FundingStatus")]
     outlook: PlanOutlook,
     ready_wh: u32,
     in_transit_wh: u32,

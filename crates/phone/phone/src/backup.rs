@@ -37,13 +37,14 @@ impl PortableFile for BackupFile {
 impl BackupFile {
     pub fn new(phone: &Phone) -> Self {
         let directory = phone.get_directory();
-        let (roster, enrolments) = (directory.get_roster().clone(), directory.list_public_records().cloned().collect());
+        let (roster, enrollments) =
+            (directory.get_roster().clone(), directory.list_public_records().cloned().collect());
         // Unreadable receipts must not prevent a backup of the key. Chargers issue them again.
         let receipts = phone.export_receipts().unwrap_or_default();
         let mut rates = Vec::from_iter(phone.load_rates().unwrap_or_default());
         rates.sort_by_key(|&(payment, _)| payment);
         Self {
-            roster: RosterFile { roster, enrolments },
+            roster: RosterFile { roster, enrollments },
             wallet: phone.back_up_wallet(),
             receipts,
             app_data: String::new(),

@@ -81,13 +81,14 @@ impl PhoneContact {
         self.requests.stop = Some(stop);
     }
 
-    /// Sets the price that the driver has seen. By default it is [`Phone::find_rate`] at the start of the contact. Call it
-    /// before [`Self::receive`].
+    /// Sets the price that the driver has seen. By default it is [`Phone::find_rate`] at the start of the contact. Call
+    /// it before [`Self::receive`].
     pub fn limit_price(&mut self, limit: PriceLimit) {
         self.requests.price_limit = Some(limit);
     }
 
-    /// Sends no orders, so that the contact moves no credit and needs no write before it sends. Call it before [`Self::receive`].
+    /// Sends no orders, so that the contact moves no credit and needs no write before it sends. Call it before
+    /// [`Self::receive`].
     pub fn omit_orders(&mut self) {
         self.requests.omits_orders = true;
     }
@@ -110,8 +111,8 @@ impl PhoneContact {
         self.receive_until(phone, bytes, |_| false)
     }
 
-    /// Like [`Self::receive`], but leaves the messages after the sale for the next call of that. The caller can thus show
-    /// the outcome, or hang up, before the gossip touches the relay cache.
+    /// Like [`Self::receive`], but leaves the messages after the sale for the next call of that. The caller can thus
+    /// show the outcome, or hang up, before the gossip touches the relay cache.
     pub fn receive_sale(&mut self, phone: &mut Phone, bytes: &[u8]) -> Result<Vec<u8>, ContactError> {
         self.receive_until(phone, bytes, |outcome| outcome.is_sale_done)
     }
@@ -169,7 +170,7 @@ impl PhoneContact {
     }
 
     fn handle_hello(&mut self, phone: &mut Phone, hello: Hello) -> Result<(), ContactError> {
-        phone.receive_records(hello.enrolment)?;
+        phone.receive_records(hello.enrollment)?;
         let directory = &phone.region.directory;
         let handshake_hash = *self.link.get_handshake_hash().expect("messages follow the handshake");
         let binding = LinkBinding { handshake_hash, peer: hello.peer };

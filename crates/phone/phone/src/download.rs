@@ -56,7 +56,7 @@ impl Phone {
         if self.region.directory.get_public_record(record.value.number).is_none() {
             match self.region.directory.apply_record(&record) {
                 Some(PublicRecord::ReplaceCharger { .. }) => self.adopt_successors(),
-                Some(public) if public.get_enrolment().is_some() => {
+                Some(public) if public.get_enrollment().is_some() => {
                     self.region = Region::new(self.region.directory.clone());
                     self.adopt_successors();
                 }

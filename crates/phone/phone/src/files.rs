@@ -60,7 +60,7 @@ fn split_header<T: PortableFile>(bytes: &[u8]) -> Result<(u16, &[u8]), FileError
 #[derive(Deserialize, Serialize)]
 pub struct RosterFile {
     pub roster: Roster,
-    pub enrolments: Vec<Arc<Record>>,
+    pub enrollments: Vec<Arc<Record>>,
 }
 
 /// What a phone hands to the office, for enrolment and for a top-up. It holds no secret.
@@ -91,7 +91,8 @@ impl PortableFile for RequestFile {
 impl PortableFile for WalletUpdate {
     const KIND: &'static str = "answer";
     const VERSION: u16 = 2;
-    /// Earlier wallets ignore the frames after the first, and earlier offices write none. An empty third one is omitted.
+    /// Earlier wallets ignore the frames after the first, and earlier offices write none. An empty third one is
+    /// omitted.
     const HAS_SEVERAL_FRAMES: bool = true;
 
     fn encode_file(&self) -> Vec<u8> {
@@ -122,8 +123,8 @@ impl RosterFile {
     /// Verifies the enrolments against the office's key.
     pub fn build_directory(&self) -> Result<Directory, VerifyError> {
         let mut directory = Directory::new(self.roster.clone());
-        for enrolment in &self.enrolments {
-            directory.apply_record(&directory.verify_record(Record::clone(enrolment))?);
+        for enrollment in &self.enrollments {
+            directory.apply_record(&directory.verify_record(Record::clone(enrollment))?);
         }
         Ok(directory)
     }

@@ -1,9 +1,9 @@
-//! Decides when a receipt is shown as final. The phone cannot evaluate a quorum, so it requires that one charger's claim
-//! is backed by a second charger. All logs of one charger count as one witness.
+//! Decides when a receipt is shown as final. The phone cannot evaluate a quorum, so it requires that one charger's
+//! claim is backed by a second charger. All logs of one charger count as one witness.
 
 use std::collections::BTreeSet;
 
-use cowbridge_protocol::{ChargerId, EntryId, Receipt, Side};
+use cowbridge_protocol::{ChargerId, EntryId, Receipt, VotePhase};
 
 use crate::{Phone, PhoneError};
 
@@ -12,7 +12,7 @@ impl Phone {
     fn is_corroborated(&self, witness: ChargerId, entry: EntryId) -> bool {
         let mut statements = self.relay.statements.list_statements().filter(|statement| statement.signer != witness);
         self.wallet.finality_witnesses.get(&entry).is_some_and(|&first| first != witness)
-            || statements.any(|statement| statement.get_length(entry.log, Side::Accepted) > entry.sequence)
+            || statements.any(|statement| statement.get_length(entry.log, VotePhase::Accepted) > entry.sequence)
     }
 
     /// Returns whether the office's newest plan for `log` has no validator but `charger`.
@@ -23,8 +23,8 @@ impl Phone {
         plan.is_some_and(|(_, plan)| plan.validators == [charger])
     }
 
-    /// Takes the word of `witness`, or with `None` of the office, that `receipts` are final. It leaves those in `receipts`
-    /// that lack corroboration, and saves the wallet if that has changed.
+    /// Takes the word of `witness`, or with `None` of the office, that `receipts` are final. It leaves those in
+    /// `receipts` that lack corroboration, and saves the wallet if that has changed.
     pub(crate) fn apply_finality_claims(
         &mut self,
         witness: Option<ChargerId>,

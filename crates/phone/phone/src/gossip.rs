@@ -3,7 +3,7 @@
 use cowbridge_protocol::{ChargerId, Receipt, ReceiptTerms, StatementBatch};
 use cowbridge_sync::{
     CheckpointPosition, ContactError, DIGEST_WIRE_VERSION, KeyPosition, Link, MAX_RECEIPT_QUERY_COUNT,
-    MAX_UNDIGESTED_LOG_COUNT, Message, Peer, ReceiptStatus, Salt, Shortfall, SnapshotRequest, Summary,
+    MAX_UNDIGESTED_LOG_COUNT, Message, MissingDataReport, Peer, ReceiptStatus, Salt, SnapshotRequest, Summary,
     check_invalid_signature_count, tolerate_unknown_charger,
 };
 
@@ -40,7 +40,7 @@ pub(crate) struct PhoneGossip {
     peer_checkpoints: Option<Vec<CheckpointPosition>>,
     peer_followed_logs: Option<Vec<ChargerId>>,
     digest_exchange: Option<DigestExchange>,
-    peer_shortfall: Shortfall,
+    peer_shortfall: MissingDataReport,
     peer_snapshots: Vec<SnapshotRequest>,
     /// The lists of segments that have come ahead of a receipt.
     receipted_lists: Vec<ByteBuf>,
@@ -64,7 +64,7 @@ impl PhoneGossip {
             peer_checkpoints: None,
             peer_followed_logs: None,
             digest_exchange: None,
-            peer_shortfall: Shortfall::default(),
+            peer_shortfall: MissingDataReport::default(),
             peer_snapshots: Vec::new(),
             receipted_lists: Vec::new(),
             unverified_statements: StatementBatch::default(),
@@ -139,7 +139,9 @@ impl PhoneGossip {
             (Phase::Summary, Message::SparseKeyPositions(keys)) => self.peer_keys = KeyPosition::decode_sparse(&keys)?,
             (Phase::Summary, Message::CheckpointPositions(positions)) => self.peer_checkpoints = Some(positions),
             (Phase::Summary, Message::FollowedValleys(logs)) => self.peer_followed_logs = Some(logs),
-            (Phase::Summary, Message::Shortfall(shortfall)) => self.peer_shortfall = shortfall.check_limits()?,
+            (Phase::Summary, Message::MissingDataReport(shortfall)) => {
+                self.peer_shortfall = shortfall.check_limits()?
+            }
             (Phase::Summary, Message::SnapshotRequests(requests)) => {
                 self.peer_snapshots = SnapshotRequest::check_limits(requests)?
             }

@@ -6,8 +6,8 @@ use std::ops::Range;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Directory, RecordNumber};
 use cowbridge_sync::policy::SIZES;
 use cowbridge_sync::{
-    MAX_SHORTFALL_LOG_COUNT, MAX_SHORTFALL_RUN_COUNT, Need, RecordRanges, RecordRequest, RecordSet, Shortfall, Summary,
-    compute_public_digest, list_public_numbers,
+    EntryRequest, MAX_SHORTFALL_LOG_COUNT, MAX_SHORTFALL_RUN_COUNT, MissingDataReport, RecordRanges, RecordRequest,
+    RecordSet, Summary, compute_public_digest, list_public_numbers,
 };
 
 use crate::relay::Relay;
@@ -45,7 +45,7 @@ impl Relay {
         &self,
         Recipient { charger, summary, salt, .. }: Recipient,
         logs: impl Iterator<Item = ChargerId> + Clone,
-    ) -> Option<(Shortfall, bool)> {
+    ) -> Option<(MissingDataReport, bool)> {
         let latest = self.visits.get_latest().filter(|visit| visit.charger != charger).map(|visit| (visit, false));
         let lagging = self.visits.select_lagging(charger, salt).filter(|visit| visit.is_recent());
         let mut reports = latest.into_iter().chain(lagging.map(|visit| (visit, true))).map(|(visit, is_lagging)| {
@@ -61,7 +61,7 @@ impl Relay {
             missing.remove(visit.find_record_end().max(evicted_end).min(RecordNumber::MAX - 1)..RecordNumber::MAX);
             let records = missing.intersection(&summary.records).take(MAX_SHORTFALL_RUN_COUNT).collect();
             let logs = logs.filter_map(find_shortfall).take(MAX_SHORTFALL_LOG_COUNT).collect();
-            (Shortfall { records: RecordRanges::new(&records), logs, evicted_end }, visit.is_busy)
+            (MissingDataReport { records: RecordRanges::new(&records), logs, evicted_end }, visit.is_busy)
         });
         let (first, second) = (reports.next(), reports.next());
         let mut reports = Vec::from_iter(first.into_iter().chain(second).filter(|(report, _)| !report.is_empty()));
@@ -102,7 +102,11 @@ impl Relay {
     }
 
     /// Lists the entries that continue the logs of the peer's shortfall, with about half of the window.
-    pub(crate) fn list_shortfall_needs(&self, recipient: Recipient, window_bytes: usize) -> impl Iterator<Item = Need> {
+    pub(crate) fn list_shortfall_needs(
+        &self,
+        recipient: Recipient,
+        window_bytes: usize,
+    ) -> impl Iterator<Item = EntryRequest> {
         let logs = &recipient.shortfall.logs;
         let entry_count = (window_bytes / 2 / SIZES.operations_bytes / logs.len().max(1)) as u32;
         logs.iter().filter_map(move |&(log, length)| {
@@ -116,7 +120,7 @@ impl Relay {
         Recipient { charger, summary, salt, .. }: Recipient,
         logs: impl Iterator<Item = ChargerId> + Clone,
         window_bytes: usize,
-    ) -> Vec<Need> {
+    ) -> Vec<EntryRequest> {
         let salt = salt.derive_salt("entry sample");
         let sample_log = |log: ChargerId, entry_count: usize| {
             let (position, entry_count) = (summary.get_log(log), entry_count.max(2 * BLOCK_LENGTH as usize));
@@ -139,11 +143,11 @@ impl Relay {
     }
 
     /// Returns the first of the `entries` of `log` that the cache lacks and the peer holds.
-    fn find_first_need(&self, log: ChargerId, entries: Range<u32>, summary: &Summary) -> Option<Need> {
+    fn find_first_need(&self, log: ChargerId, entries: Range<u32>, summary: &Summary) -> Option<EntryRequest> {
         let chain = self.get_chain(log);
         let start = chain.find_contiguous_end(entries.start);
         let end = chain.find_gap_end(start).unwrap_or(u32::MAX).min(entries.end).min(summary.get_log(log).end);
-        (start < end).then(|| Need { log, start, entry_count: end - start })
+        (start < end).then(|| EntryRequest { log, start, entry_count: end - start })
     }
 }
 

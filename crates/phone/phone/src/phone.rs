@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use cowbridge_protocol::codec::{Reader, encode};
 use cowbridge_protocol::{
-    AccountRow, AllowanceSlip, ChannelId, ChargerId, Directory, DriverId, LinkBatch, Opening, OpeningMember, PublicKey,
-    SecretKey, TopUpRequest, VerifyError, WalletUpdate, merge_parts,
+    AccountRow, AllowanceNotification, ChannelId, ChargerId, Directory, DriverId, LinkBatch, Opening, OpeningMember,
+    PublicKey, SecretKey, TopUpRequest, VerifyError, WalletUpdate, merge_parts,
 };
 use cowbridge_storage::{Disk, StorageError, decode_stored, load_with, save_value};
 
@@ -281,15 +281,20 @@ impl Phone {
         if !update.signature.as_ref().map_or(!has_signed_answer, verify_signature) {
             return Err(VerifyError::Signature("answer").into());
         }
-        // Only a signed answer authenticates its slips. Repayments, which are not urgent, are relayed in any case.
-        let slips = update.summary.iter().flat_map(|summary| &summary.allowances).map(|slip| slip.record.clone());
-        let slips = slips.filter(|record| {
+        // Only a signed answer authenticates its notifications. Repayments, which are not urgent, are relayed in any
+        // case.
+        let notifications = update
+            .summary
+            .iter()
+            .flat_map(|summary| &summary.allowances)
+            .map(|notification| notification.record.clone());
+        let notifications = notifications.filter(|record| {
             update.signature.is_none()
                 || !record.value.is_urgent() && self.relay.records.get_record(record.value.number).is_none()
         });
-        self.receive_records(Vec::from_iter(slips))?;
+        self.receive_records(Vec::from_iter(notifications))?;
         let public_record_count = self.get_directory().list_public_records().count();
-        let records = update.key_record.iter().chain(update.grants.iter().map(|slip| &slip.record));
+        let records = update.key_record.iter().chain(update.grants.iter().map(|notification| &notification.record));
         self.receive_records(records.chain(&update.successor_records).cloned())?;
         if self.get_directory().list_public_records().count() > public_record_count {
             self.save_public_records()?;
@@ -308,8 +313,8 @@ impl Phone {
     }
 
     /// Takes the allowances that the office has signed at the founding. Later ones come with its answers.
-    pub fn adopt_founding_allowances(&mut self, allowances: &[AllowanceSlip]) -> Result<(), PhoneError> {
-        self.receive_records(allowances.iter().map(|slip| slip.record.clone()))?;
+    pub fn adopt_founding_allowances(&mut self, allowances: &[AllowanceNotification]) -> Result<(), PhoneError> {
+        self.receive_records(allowances.iter().map(|notification| notification.record.clone()))?;
         self.wallet.allowances = allowances.into();
         self.save_wallet()
     }

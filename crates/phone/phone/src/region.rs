@@ -79,7 +79,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn phones_of_one_process_share_the_map_and_the_valleys_after_an_enrolment() {
+    fn phones_of_one_process_share_the_map_and_the_valleys_after_an_enrollment() {
         let describe_charger = |index: u8| ChargerInfo {
             name: format!("charger-{index}"),
             key: PublicKey([index; _]),
@@ -97,8 +97,8 @@ mod tests {
         };
         let directory = Directory::new(roster).with_cache(Arc::default());
         let [first, second, other] = [1, 1, 2].map(|index| {
-            let enrolment = PublicRecord::EnrolCharger { charger: ChargerId(1), info: describe_charger(index) };
-            let record = Record::sign(RecordContent::new_public(0, &enrolment), directory.get_network(), &office_key);
+            let enrollment = PublicRecord::EnrollCharger { charger: ChargerId(1), info: describe_charger(index) };
+            let record = Record::sign(RecordContent::new_public(0, &enrollment), directory.get_network(), &office_key);
             let mut directory = directory.clone();
             directory.apply_record(&record.into());
             Region::new(directory)

@@ -1,7 +1,7 @@
 //! Selects the release pieces that a phone downloads: the rarest first, as seen at its last chargers.
 //!
 //! The few phones that connect two valleys have the fullest contacts. A random choice would spend most of their spare
-//! bytes on pieces that the other valley has. `journal/release-transport.md` compares the choices.
+//! bytes on pieces that the other valley has. `journal/decisions/charger/release-transport.md` compares the choices.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;

@@ -109,17 +109,18 @@ impl PhoneSale {
         }
         let wallet = &phone.wallet;
         // The charger's allowance, and the repayments that free its cap.
-        let slips = Vec::from_iter(
+        let notifications = Vec::from_iter(
             wallet
                 .allowances
                 .iter()
-                .filter(|slip| is_purchase && slip.chargers.contains(&charger))
+                .filter(|notification| is_purchase && notification.chargers.contains(&charger))
                 .take(MAX_SLIP_COUNT),
         );
         let grants = wallet.grants.iter().rev().enumerate().filter(|&(age, (&number, _))| {
-            site.latest_grant == Some(number) && !site.has_seen_grant || !slips.is_empty() && age < RECENT_GRANT_COUNT
+            site.latest_grant == Some(number) && !site.has_seen_grant
+                || !notifications.is_empty() && age < RECENT_GRANT_COUNT
         });
-        let records = wallet.key_record.iter().chain(slips.iter().map(|slip| &slip.record));
+        let records = wallet.key_record.iter().chain(notifications.iter().map(|notification| &notification.record));
         let records = records.chain(grants.map(|(_, (_, record))| record));
         let runs = Vec::from_iter(records.map(|record| RecordRun::from_record(record)));
         if !runs.is_empty() {
@@ -360,7 +361,8 @@ impl PhoneSale {
         if receipt.terms.sequence >= unanswered.min_sequence && !is_ambiguous {
             // Format version 1 did not store the time.
             let time = if unanswered.time == 0 { self.stop.time } else { unanswered.time };
-            // If the payment has come with a backup, the receipt may be another phone's. The report names the connector.
+            // If the payment has come with a backup, the receipt may be another phone's. The report names the
+            // connector.
             if phone.wallet.recovery.is_none() || self.payment_count > 0 {
                 phone.wallet.sessions.add_session(receipt.terms.get_entry_id(), unanswered.connector);
             }

@@ -3,9 +3,9 @@
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Directory, Evidence, RecordNumber, Valleys};
 use cowbridge_sync::policy::{LIMITS, SIZES, Share, UploadPolicy};
 use cowbridge_sync::{
-    CertifiedValleys, ContactError, Link, LogPosition, MAX_REQUESTED_HEAD_COUNT, Message, Need, Piece, RecordRequest,
-    RecordSet, RequestedHead, Salt, Sender, StatementPosition, StatementQueue, Summary, limit_record_runs,
-    trace_branch,
+    CertifiedValleys, ContactError, EntryRequest, Link, LogPosition, MAX_REQUESTED_HEAD_COUNT, Message, Piece,
+    RecordRequest, RecordSet, RequestedHead, Salt, Sender, StatementPosition, StatementQueue, Summary,
+    limit_record_runs, trace_branch,
 };
 
 use crate::history::request_public_records;
@@ -34,7 +34,7 @@ fn order_logs<'a>(valleys: &'a Valleys, salt: &Salt) -> impl Iterator<Item = Cha
 }
 
 /// Returns the first `needs`, as far as they could arrive within `window_bytes`.
-fn limit_needs(needs: Vec<Need>, window_bytes: usize) -> impl Iterator<Item = Need> {
+fn limit_needs(needs: Vec<EntryRequest>, window_bytes: usize) -> impl Iterator<Item = EntryRequest> {
     let mut total_bytes = 0;
     needs.into_iter().take_while(move |need| {
         let fits = total_bytes < window_bytes;
@@ -61,8 +61,8 @@ impl Relay {
         let mut request = self.request_records(directory, recipient, &own_summary);
         let report = self.report_shortfall(recipient, order_logs(directory.get_valleys(), salt));
         let report = report.map(|(shortfall, is_busy)| match is_busy && link.get_wire_version() > Some(3) {
-            true => Message::TransientShortfall(shortfall),
-            false => Message::Shortfall(shortfall),
+            true => Message::TransientMissingDataReport(shortfall),
+            false => Message::MissingDataReport(shortfall),
         });
         // The oldest blocks may have been fetched for this very charger, so the upload still has them.
         let kept_chains = old_chains.map(|chains| std::mem::replace(&mut self.chains, chains));
@@ -109,7 +109,7 @@ impl Relay {
             Some(_) => StatementPosition::extract_distant_signers(&mut positions),
             None => Vec::new(),
         };
-        let flight = self.statements.plan_flight(&positions, salt, window_bytes);
+        let flight = self.statements.select_statement_batch(&positions, salt, window_bytes);
         let mut statements = StatementQueue::new(flight, sender.allot_bytes(policy.statements)).with_memo(directory);
         let certified = CertifiedValleys::new(&self.checkpoints.cache, summary.checkpoints.as_deref(), directory);
         if summary.is_low_traffic || summary.lag_entry_count > 0 {
@@ -169,9 +169,11 @@ impl Relay {
             for piece in plan_out_of_order_blocks(&self.chains, summary, &lengths) {
                 sender.send_piece(self.get_chain(piece.log), &piece, usize::MAX);
             }
-            // Later statements replace these, and most heads are merely ahead. Records and blocks must come in any case.
+            // Later statements replace these, and most heads are merely ahead. Records and blocks must come in any
+            // case.
             send_rest(&mut sender);
-            // The charger may be the only route to the validators of a backlog whose authorizations exceed every window.
+            // The charger may be the only route to the validators of a backlog whose authorizations exceed every
+            // window.
             sender.limit_bytes(sender.allot_bytes(Share::HALF), |sender| {
                 for piece in &authorized_pieces {
                     sender.send_piece(self.get_chain(piece.log), piece, usize::MAX);
@@ -179,7 +181,7 @@ impl Relay {
             });
         }
         if let Some(share) = policy.distant_statements {
-            let flight = self.statements.plan_flight(&distant_positions, salt, window_bytes);
+            let flight = self.statements.select_statement_batch(&distant_positions, salt, window_bytes);
             StatementQueue::new(flight, sender.allot_bytes(share)).send_budgeted(&mut sender);
         }
         self.snapshots.answer_requests(&mut sender, recipient, &self.checkpoints.cache, time);
@@ -205,8 +207,8 @@ impl Relay {
         link.send(&own_summary)
     }
 
-    /// Returns whether the charger's own visitors are the bottleneck of its finality. After days without one, it does not
-    /// know its lag, so what this phone could give it counts too.
+    /// Returns whether the charger's own visitors are the bottleneck of its finality. After days without one, it does
+    /// not know its lag, so what this phone could give it counts too.
     fn is_bandwidth_limited(&self, summary: &Summary, window_bytes: usize) -> bool {
         let count_entries = |(log, position): (ChargerId, &LogPosition)| {
             let last_segment = self.get_chain(log).list_contiguous(position.end).last().filter(|_| !position.is_closed);
@@ -218,7 +220,8 @@ impl Relay {
                     > window_bytes / SIZES.operations_bytes)
     }
 
-    /// Sends up to `max_bytes` of each piece, without what the charger holds, and raises `lengths` to what it will hold.
+    /// Sends up to `max_bytes` of each piece, without what the charger holds, and raises `lengths` to what it will
+    /// hold.
     /// Returns the pieces that remain unfinished.
     pub(crate) fn send_pieces(
         &self,
@@ -336,7 +339,7 @@ impl Relay {
         recipient: Recipient,
         logs: impl Iterator<Item = ChargerId> + Clone,
         window_bytes: usize,
-    ) -> Vec<Need> {
+    ) -> Vec<EntryRequest> {
         let summary = recipient.summary;
         let find_need = |log: ChargerId| {
             let (chain, length) = (self.get_chain(log), served.iter().map(|visit| visit.get_length(log)).min()?);
@@ -346,7 +349,7 @@ impl Relay {
             let continues_tip = start == chain.get_end() && start > 0;
             let end =
                 next_start.or((lagging.is_some() || !continues_tip).then_some(u32::MAX))?.min(summary.get_log(log).end);
-            (start < end).then(|| Need { log, start, entry_count: end - start })
+            (start < end).then(|| EntryRequest { log, start, entry_count: end - start })
         };
         // Spare budget closes the gaps that short downloads have left, for the quiet charger that the driver visits by
         // chance.
@@ -355,16 +358,16 @@ impl Relay {
                 .get_chain(log)
                 .get_last_gap()
                 .filter(|gap| lagging.is_none() && gap.start < summary.get_log(log).end)?;
-            Some(Need { log, start: gap.start, entry_count: gap.end - gap.start })
+            Some(EntryRequest { log, start: gap.start, entry_count: gap.end - gap.start })
         };
-        // A new phone is no use to such a charger until it reaches as far back. Each request doubles what it has of a log, so
-        // that busy and quiet logs go back equally far in time.
+        // A new phone is no use to such a charger until it reaches as far back. Each request doubles what it has of a
+        // log, so that busy and quiet logs go back equally far in time.
         let has_free_cache = lagging.is_none() && self.has_free_segment_cache();
         let find_history = |log: ChargerId| {
             let chain = self.get_chain(log);
             let end = chain.get_run_start();
             let start = end.saturating_sub(chain.get_end() - end) / BLOCK_LENGTH * BLOCK_LENGTH;
-            (has_free_cache && start < end && end <= summary.get_log(log).end).then(|| Need {
+            (has_free_cache && start < end && end <= summary.get_log(log).end).then(|| EntryRequest {
                 log,
                 start,
                 entry_count: end - start,
@@ -382,14 +385,14 @@ impl Relay {
         }
         // A request that exceeds the window would keep all later ones out, so each kind has its own limit.
         let mut is_listed = vec![false; summary.logs.len()];
-        let is_first = |need: &Need| !std::mem::replace(&mut is_listed[need.log], true);
+        let is_first = |need: &EntryRequest| !std::mem::replace(&mut is_listed[need.log], true);
         let samples = self.list_sample_needs(recipient, logs, window_bytes);
         let kinds = [needs, self.list_shortfall_needs(recipient, window_bytes).collect(), [samples, history].concat()];
         kinds.into_iter().flat_map(|needs| limit_needs(needs, window_bytes)).filter(is_first).collect()
     }
 
-    /// Lists what the `served` chargers lacked and the peer holds. It omits the evicted records beyond all that a charger
-    /// held at an earlier visit: they were probably signed later, and have reached it long ago.
+    /// Lists what the `served` chargers lacked and the peer holds. It omits the evicted records beyond all that a
+    /// charger held at an earlier visit: they were probably signed later, and have reached it long ago.
     fn list_needed_records(&self, served: &[&Visit], is_urgent: bool, summary: &Summary) -> RecordSet {
         let available = Vec::from_iter(summary.records.iter().flat_map(|run| self.records.get_numbers().gaps(run)));
         let list_missing = |visit: &&Visit| {

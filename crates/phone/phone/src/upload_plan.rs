@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use cowbridge_ledger::{Chain, ChainAccess, prefetch_chains};
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, EntryId, Segment, ValleyIndex, Valleys};
-use cowbridge_sync::{CertifiedValleys, MAX_OUT_OF_ORDER_LEAD, NO_AUTHORIZATIONS, Piece, Salt, Shortfall, Summary};
+use cowbridge_sync::{
+    CertifiedValleys, MAX_OUT_OF_ORDER_LEAD, MissingDataReport, NO_AUTHORIZATIONS, Piece, Salt, Summary,
+};
 
 /// The other end of a contact.
 #[derive(Clone, Copy)]
@@ -15,7 +17,7 @@ pub(crate) struct Recipient<'a> {
     pub summary: &'a Summary,
     pub salt: &'a Salt,
     /// What it asks the phone to fetch for another charger.
-    pub shortfall: &'a Shortfall,
+    pub shortfall: &'a MissingDataReport,
     /// The entries of the driver's own receipts that are not final yet.
     pub pending_entries: &'a [EntryId],
 }
@@ -183,7 +185,8 @@ pub(crate) fn plan_upload(
     UploadPlan { leading_pieces: pieces, followed_valleys, distant_valleys, authorized_pieces }
 }
 
-/// Returns whether the charger with `summary` can compute the hash at `length` of `log`, once it holds `lengths`, indexed by log.
+/// Returns whether the charger with `summary` can compute the hash at `length` of `log`, once it holds `lengths`,
+/// indexed by log.
 pub(crate) fn holds_hash(summary: &Summary, lengths: &[u32], log: ChargerId, length: u32) -> bool {
     !summary.get_log(log).is_skipped && lengths.get(log.to_index()).is_some_and(|&held_length| length <= held_length)
 }
@@ -192,12 +195,12 @@ pub(crate) fn estimate_bytes(pieces: &[Piece]) -> usize {
     pieces.iter().map(Piece::estimate_bytes).sum()
 }
 
-/// Returns the valleys that the charger follows, and the others, each in the order in which a short upload takes them. Those
-/// that its drivers wait for lead, and count as followed.
+/// Returns the valleys that the charger follows, and the others, each in the order in which a short upload takes them.
+/// Those that its drivers wait for lead, and count as followed.
 ///
 /// A low-traffic charger gets the rest in the same order from every phone, nearest first. It then keeps as many valleys
-/// current as its windows allow, instead of lagging in all. A busier one gets them from a random valley on, or all phones
-/// would bring the same ones into an area that has been cut off.
+/// current as its windows allow, instead of lagging in all. A busier one gets them from a random valley on, or all
+/// phones would bring the same ones into an area that has been cut off.
 fn order_valleys(
     valleys: &Valleys,
     charger: Option<ChargerId>,

@@ -1,6 +1,6 @@
-//! Sends a short upload valley by valley. Statements finalize a valley two days sooner than its certificate, but only all of it
-//! at once, and for more bytes. So certificates take over only where a charger is days behind. See
-//! `journal/lagging-chargers.md`.
+//! Sends a short upload valley by valley. Statements finalize a valley two days sooner than its certificate, but only
+//! all of it at once, and for more bytes. So certificates take over only where a charger is days behind. See
+//! `journal/decisions/gossip/lagging-chargers.md`.
 
 use cowbridge_protocol::Valleys;
 use cowbridge_sync::{CheckpointQueue, Piece, Sender, StatementQueue, Summary};
@@ -62,7 +62,8 @@ impl ValleyUpload<'_, '_> {
             if index == 1 && is_far_behind {
                 valleys[index..].iter().for_each(|valley| _ = self.send_pieces(sender, &valley.certified_pieces));
             }
-            // The first valley may take many windows. Its statements let it finalize in steps, and tell the charger its lag.
+            // The first valley may take many windows. Its statements let it finalize in steps, and tell the charger its
+            // lag.
             if index == 0 {
                 self.statements.send_valley(sender, (self.valleys, *valley), min_lead_minutes, None);
             }

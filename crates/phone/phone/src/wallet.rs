@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use cowbridge_placement::Forecast;
 use cowbridge_protocol::{
-    AccountRows, AllowanceSlip, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, EntryId, Hash,
-    LinkCache, Receipt, Record, RecordNumber, STEP_WH, SecretKey, Signed, SingleUsePayment, TransferOrder,
+    AccountRows, AllowanceNotification, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, EntryId,
+    Hash, LinkCache, Receipt, Record, RecordNumber, STEP_WH, SecretKey, Signed, SingleUsePayment, TransferOrder,
     UnavailableChargers, WalletUpdate, count_steps,
 };
 use cowbridge_sync::{Message, Offer, Payment};
@@ -159,7 +159,7 @@ pub(crate) struct Wallet {
     pub last_record: Option<RecordNumber>,
     /// The recent grants, and the latest one of each site.
     pub grants: BTreeMap<RecordNumber, Arc<Record>>,
-    pub allowances: Vec<AllowanceSlip>,
+    pub allowances: Vec<AllowanceNotification>,
     /// The office repays advances from a reserve.
     pub has_reserve: bool,
     pub sites: BTreeMap<ChargerId, Site>,
@@ -191,8 +191,8 @@ pub(crate) struct Wallet {
     pub answer_record_end: Option<RecordNumber>,
     /// The first charger that has called a pending receipt final, without corroboration.
     pub finality_witnesses: BTreeMap<EntryId, ChargerId>,
-    /// The sources that have executed the wallet's last order to them, or may have before a change of key. Their rows do
-    /// not show it after that change.
+    /// The sources that have executed the wallet's last order to them, or may have before a change of key. Their rows
+    /// do not show it after that change.
     pub executed_sources: BTreeSet<ChargerId>,
     // Format version 4 ends here.
     pub reserve: ReserveSettings,
@@ -256,22 +256,21 @@ impl Wallet {
         self.driver = Some(update.driver);
         self.record_executed_orders();
         // The office repeats a grant only to a request that precedes the wallet's receipt of that grant.
-        let is_replayed = update
-            .grants
-            .iter()
-            .any(|slip| !slip.parts_wh.is_empty() && Some(slip.record.value.number) <= self.last_record);
+        let is_replayed = update.grants.iter().any(|notification| {
+            !notification.parts_wh.is_empty() && Some(notification.record.value.number) <= self.last_record
+        });
         if let Some(record) = update.key_record.as_ref().filter(|_| self.key_record.is_none()) {
             self.key_record = Some(record.clone());
             self.recovery = update.is_replacement.then(Recovery::default);
         }
-        for slip in &update.grants {
-            let number = slip.record.value.number;
+        for notification in &update.grants {
+            let number = notification.record.value.number;
             if Some(number) <= self.last_record {
                 continue;
             }
             self.last_record = Some(number);
-            self.grants.insert(number, slip.record.clone());
-            for &(charger, amount_wh) in &slip.parts_wh {
+            self.grants.insert(number, notification.record.clone());
+            for &(charger, amount_wh) in &notification.parts_wh {
                 let site = self.sites.entry(charger).or_default();
                 (site.latest_grant, site.has_seen_grant) = (Some(number), false);
                 site.borrowed_wh = site.borrowed_wh.saturating_sub(amount_wh);

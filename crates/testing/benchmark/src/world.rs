@@ -152,15 +152,15 @@ impl World {
         let (validators, mut uncached_directory) = (Validators::new(is_voter), Directory::new(genesis.roster.clone()));
         let (network, office_key) = (&office_identity.network, &office_identity.secret_key);
         let sets = Vec::from_iter(validators.list_quorum_sets().chain(distant_regions.list_quorum_sets()));
-        let enrolments = Record::sign_founding_records(network, office_key, &build_echo_rules(&sets));
-        enrolments.iter().for_each(|record| _ = uncached_directory.apply_record(record));
+        let enrollments = Record::sign_founding_records(network, office_key, &build_echo_rules(&sets));
+        enrollments.iter().for_each(|record| _ = uncached_directory.apply_record(record));
         let directory = uncached_directory.clone().with_cache(cache.clone());
         let region = Region::new(directory.clone());
         Self {
             founding: Founding { network: Network { directory, openings: openings.into() }, region, office_identity },
             cache,
             uncached_directory,
-            genesis: GenesisFile { genesis, enrolments },
+            genesis: GenesisFile { genesis, enrollments },
             validators,
             origins,
             distant_regions,
@@ -295,7 +295,8 @@ impl World {
         pack_chain(first_number..end_number, build_grant, &self.founding.office_identity, &delivered)
     }
 
-    /// Echoes trail an entry's arrival at the measured charger by 12 to 33 h. Votes trail them by 18 h, and accepts by 24.
+    /// Echoes trail an entry's arrival at the measured charger by 12 to 33 h. Votes trail them by 18 h, and accepts by
+    /// 24.
     fn sign_statement(&self, signer: ChargerId) -> Vec<u8> {
         let is_history = self.elapsed_s <= self.history_s;
         let lag_class = i64::from(signer.0) % LAG_CLASS_COUNT;

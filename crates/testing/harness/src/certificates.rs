@@ -74,7 +74,7 @@ impl Cooperative {
         let mut other_phone = self.founding.create_phone(DriverId(99), &disk);
         std::mem::swap(&mut self.courier, &mut other_phone);
         for &charger in chargers.iter().cycle().take(ENTRYLESS_TOUR_COUNT * chargers.len()) {
-            let exchange = self.send_courier(charger);
+            let exchange = self.run_relay_contact(charger);
             assert!(exchange.outcome.is_synced, "charger={charger}: {exchange:?}");
             self.courier.save_relay(self.time).unwrap();
             let files = disk.list_files().into_iter().filter(|file| file.starts_with("relay-segments"));

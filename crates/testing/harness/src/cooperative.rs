@@ -170,7 +170,7 @@ impl Cooperative {
         phone.apply_update(&update.unwrap()).unwrap();
     }
 
-    pub fn send_courier(&mut self, charger: ChargerId) -> Exchange {
+    pub fn run_relay_contact(&mut self, charger: ChargerId) -> Exchange {
         let plug_in = self.plan_plug_in(0);
         run_contact(&mut self.courier, &mut self.machines[charger].charger, plug_in, usize::MAX)
     }
@@ -191,7 +191,7 @@ impl Cooperative {
     /// Sends the courier around `chargers` until they have nothing more to tell each other.
     pub fn gossip_among(&mut self, chargers: &[ChargerId]) {
         for &charger in chargers.iter().cycle().take(GOSSIP_ROUND_COUNT * chargers.len()) {
-            let exchange = self.send_courier(charger);
+            let exchange = self.run_relay_contact(charger);
             assert!(exchange.outcome.is_synced, "charger={charger}: {exchange:?}");
         }
     }

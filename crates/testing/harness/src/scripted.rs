@@ -111,7 +111,7 @@ impl ScriptedCharger {
         let (mut link, peer) = (Link::respond(founding.get_network(), plug_in.window_bytes)?, Peer::Charger(charger));
         link.push(&bytes)?;
         let signature = sign_binding(&link, founding, &derive_key("charger", charger.0), peer);
-        let hello = Hello { peer, enrolment: None, signature, salt: Salt([plug_in.time as u8; 16]) };
+        let hello = Hello { peer, enrollment: None, signature, salt: Salt([plug_in.time as u8; 16]) };
         let mut scripted = Self { link, contact, last_answers: Vec::new() };
         scripted.exchange(phone, &[Message::Hello(hello)]).map(|answers| (scripted, answers))
     }

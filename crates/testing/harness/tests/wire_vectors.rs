@@ -11,8 +11,8 @@ use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::*;
 use cowbridge_sync::{
     CheckpointPosition, CheckpointSubject, CheckpointUpdate, Customer, HeldCheckpoint, KeyDelivery, LinkBinding,
-    LogPosition, Message, MissingPieces, Offer, Payment, Peer, RecordRanges, RecordRequest, RecordSet, Refusal,
-    ReleaseInventory, Salt, Shortfall, SnapshotRequest, Summary, TransferUpdate, pack_records,
+    LogPosition, Message, MissingDataReport, MissingPieces, Offer, Payment, Peer, RecordRanges, RecordRequest,
+    RecordSet, Refusal, ReleaseInventory, Salt, SnapshotRequest, Summary, TransferUpdate, pack_records,
 };
 use serde_json::{Value, json};
 
@@ -60,7 +60,7 @@ fn build_vectors() -> Vec<Value> {
     let info = ChargerInfo { name, key, valley, position: Some((46.5, 8.25)), daily_sessions: 12.0 };
     let genesis =
         Genesis::new(office_key.get_public_key(), 1_800_000_000, vec![info], &Openings::default(), &ledger_key);
-    let roster_file = RosterFile { roster: genesis.roster.clone(), enrolments: Vec::new() };
+    let roster_file = RosterFile { roster: genesis.roster.clone(), enrollments: Vec::new() };
     vectors.add_vector("roster file", &genesis.roster, roster_file.encode_file());
     let directory = Directory::new(genesis.roster);
     let network = directory.get_network();
@@ -78,16 +78,25 @@ fn build_vectors() -> Vec<Value> {
         kind: GrantKind::TopUp { reference: [5; 8] },
         totals_wh: vec![(ChargerId(0), 20_000)],
     };
-    let packed =
-        (PrivateRecord::Grant(grant.clone()), Annex { elapsed_s: 60, parts_wh: vec![15_000], ..Annex::default() });
-    let content = RecordContent::new_annexed(64, &packed.0, &packed.1, LedgerFormat::VERSION_3, network, &ledger_key);
+    let packed = (
+        PrivateRecord::Grant(grant.clone()),
+        RecordMetadata { elapsed_s: 60, parts_wh: vec![15_000], ..RecordMetadata::default() },
+    );
+    let content =
+        RecordContent::new_with_metadata(64, &packed.0, &packed.1, LedgerFormat::VERSION_3, network, &ledger_key);
     vectors.add_vector("record 64, a packed top-up", &packed, encode(&Record::sign(content, network, &office_key)));
     for (number, value_minor, repaid_minor) in [(256, 600, 0), (320, 599, 1_401)] {
-        let annex = Annex { value: Some(GrantValue { value_minor, repaid_minor }), ..packed.1.clone() };
-        let content =
-            RecordContent::new_annexed(number, &packed.0, &annex, LedgerFormat::VERSION_4, network, &ledger_key);
+        let metadata = RecordMetadata { value: Some(GrantValue { value_minor, repaid_minor }), ..packed.1.clone() };
+        let content = RecordContent::new_with_metadata(
+            number,
+            &packed.0,
+            &metadata,
+            LedgerFormat::VERSION_4,
+            network,
+            &ledger_key,
+        );
         let name = format!("record {number}, that top-up with a value");
-        vectors.add_vector(&name, annex, encode(&Record::sign(content, network, &office_key)));
+        vectors.add_vector(&name, metadata, encode(&Record::sign(content, network, &office_key)));
     }
     let allowance = Allowance { driver_limit_wh: 150_000, caps_wh: vec![(ChargerId(0), 500_000)] };
     let records =
@@ -184,7 +193,7 @@ fn build_vectors() -> Vec<Value> {
     let statement = Statement::verify(&directory, &hex::decode(VERSION_2_STATEMENT).unwrap()).unwrap();
     vectors.add_statement("statement", "charger 0, counter 90, trusts itself, echoes entry 0", &statement);
     let claims = &mut draft.sections[0].logs[0].claims;
-    (claims[Side::Voted as usize], draft.counter) = (claims[Side::Echoed as usize], 91);
+    (claims[VotePhase::Voted as usize], draft.counter) = (claims[VotePhase::Echoed as usize], 91);
     let statement = Statement::sign(&directory, &charger_key, &draft);
     vectors.add_statement(
         "statement of version 3",
@@ -274,9 +283,9 @@ fn build_vectors() -> Vec<Value> {
     let piece = Message::ReleasePiece(tree.list_pieces().nth(1).unwrap().into());
     vectors.add_vector("message: release piece", "piece 1 of 16,387 times the byte 7", encode(&piece));
     let records = RecordRanges::new(&RecordSet::from_iter([3..5, 9..10]));
-    let shortfall = Shortfall { records: records.clone(), logs: vec![(ChargerId(2), 300)], evicted_end: 64 };
-    vectors.add_vector("message: shortfall", &shortfall, encode(&Message::Shortfall(shortfall.clone())));
-    vectors.add_message("transient shortfall", Message::TransientShortfall(shortfall));
+    let shortfall = MissingDataReport { records: records.clone(), logs: vec![(ChargerId(2), 300)], evicted_end: 64 };
+    vectors.add_vector("message: shortfall", &shortfall, encode(&Message::MissingDataReport(shortfall.clone())));
+    vectors.add_message("transient shortfall", Message::TransientMissingDataReport(shortfall));
     vectors.add_message("followed valleys", Message::FollowedValleys(vec![ChargerId(2), ChargerId(0)]));
     let request = RecordRequest { optional_records: records, public_records: Some(RecordRanges::default()) };
     vectors.add_vector("message: record request", &request, encode(&Message::RecordRequest(request.clone())));

@@ -33,8 +33,8 @@ pub(crate) fn list_past_sessions(scenario: &Scenario) -> impl Iterator<Item = Pa
     visits.map(|it| PastSession { time: it.time, driver: it.driver, charger: it.charger, energy_wh: it.delivered_wh })
 }
 
-/// Returns the plan that `office allowance plan` finds for `served_share`, if it is told the scenario's mean top-up and how
-/// often its phones are online.
+/// Returns the plan that `office allowance plan` finds for `served_share`, if it is told the scenario's mean top-up and
+/// how often its phones are online.
 pub fn find_allowance_plan(
     scenario: &Scenario,
     served_share: f64,
@@ -95,16 +95,16 @@ impl OfficeClerk {
 }
 
 impl World {
-    /// Gives the founding wallets the allowances and tariffs that the office signs at time 0, as its answers do for later
-    /// ones. Signatures are deterministic, so every host derives the same records.
+    /// Gives the founding wallets the allowances and tariffs that the office signs at time 0, as its answers do for
+    /// later ones. Signatures are deterministic, so every host derives the same records.
     pub fn with_founding_allowances(mut self, scenario: &Scenario, options: AllowanceOptions) -> anyhow::Result<Self> {
         let mut disks = Disks { data: Box::new(MemoryDisk::new()), secure: Box::new(MemoryDisk::new()) };
         provision_identity(&mut *disks.secure, &self.office_identity)?;
         let mut clerk =
             OfficeClerk::open(&self, scenario, &[], QuorumSet::new_flat(1, ChargerId::range(0..1)).into(), disks)?;
         clerk.sign_allowances(options)?;
-        self.founding_allowances = Allowances::new(&clerk.office).list_allowance_slips();
-        self.founding_allowances.extend(crate::tariffs::list_tariff_slips(&clerk.office));
+        self.founding_allowances = Allowances::new(&clerk.office).list_allowance_notifications();
+        self.founding_allowances.extend(crate::tariffs::list_tariff_notifications(&clerk.office));
         Ok(self)
     }
 }

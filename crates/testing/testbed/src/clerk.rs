@@ -49,7 +49,7 @@ pub struct OfficeClerk {
     /// The scenario's index of each driver number.
     pub driver_indexes: BTreeMap<DriverId, u32>,
     /// The drivers enrolled since the founding, in order, each with their index in the scenario.
-    pub enrolments: Vec<(DriverId, u32)>,
+    pub enrollments: Vec<(DriverId, u32)>,
     pub grants: Vec<audit::Grant>,
 }
 
@@ -120,7 +120,7 @@ impl OfficeClerk {
             driver_indexes: (0..world.network.openings.0.len() as u32)
                 .map(|driver| (DriverId(driver), driver))
                 .collect(),
-            enrolments: Vec::new(),
+            enrollments: Vec::new(),
             policy,
             grants: opening_grants.collect(),
         })
@@ -148,7 +148,7 @@ impl OfficeClerk {
         if self.find_number(driver).is_none() {
             let number = AccountKeys::new(&mut self.office).enroll_driver(request.key, time)?.driver;
             self.driver_indexes.insert(number, driver);
-            self.enrolments.push((number, driver));
+            self.enrollments.push((number, driver));
         }
         let request = &self.redirect_unknown_parts(request)?;
         let amount_wh: u64 = request.parts_wh.iter().map(|&(_, amount_wh)| u64::from(amount_wh)).sum();
@@ -173,8 +173,8 @@ impl OfficeClerk {
         Ok(TopUpRequest { parts_wh: request.parts_wh.iter().flat_map(redirect_part).collect(), ..request.clone() })
     }
 
-    /// Answers a wallet that is online, after granting what its `plan` asks of its reserve. Returns `None` if its key is
-    /// not a current one. Like the member API, it answers also if it cannot grant anything now.
+    /// Answers a wallet that is online, after granting what its `plan` asks of its reserve. Returns `None` if its key
+    /// is not a current one. Like the member API, it answers also if it cannot grant anything now.
     pub fn answer_wallet(
         &mut self,
         request: &TopUpRequest,

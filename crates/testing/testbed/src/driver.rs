@@ -168,7 +168,7 @@ impl Driver {
             && let Some(update) = office(&phone.build_request(Vec::new()), Some(&plan))?
         {
             phone.apply_update(&update)?;
-            let parts_wh = update.grants.iter().flat_map(|slip| &slip.parts_wh);
+            let parts_wh = update.grants.iter().flat_map(|notification| &notification.parts_wh);
             metrics.add("online.reserve_granted_wh", parts_wh.map(|&(_, part_wh)| u64::from(part_wh)).sum());
         }
         Ok(())
@@ -223,7 +223,8 @@ impl Driver {
         Ok(())
     }
 
-    /// Returns whether `seller` has sold a voucher in place of that top-up. A clone of the wallet presents it again and again.
+    /// Returns whether `seller` has sold a voucher in place of that top-up. A clone of the wallet presents it again and
+    /// again.
     pub(crate) fn buy_voucher(
         &mut self,
         amount_wh: u32,

@@ -216,11 +216,11 @@ impl Simulation<'_> {
                 Ok(())
             }
             EventKind::ReplacePhone { driver } => {
-                let enrol = &mut |key| self.clerk.lock().replace_phone(driver, key, time);
+                let enroll = &mut |key| self.clerk.lock().replace_phone(driver, key, time);
                 let topups = self.drivers[driver as usize].lock().replace_phone(
                     self.world,
                     Box::new(MemoryDisk::new()),
-                    enrol,
+                    enroll,
                 )?;
                 topups.into_iter().try_for_each(|topup| self.top_up(driver, topup, time))
             }

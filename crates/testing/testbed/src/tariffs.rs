@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_office::{ConnectorTariffs, Office, PriceBasis, TariffChange, TariffDrafts, TariffSigner};
-use cowbridge_protocol::{AllowanceSlip, TariffPrices, TariffVersion, TimeWindow};
+use cowbridge_protocol::{AllowanceNotification, TariffPrices, TariffVersion, TimeWindow};
 use cowbridge_scenario::{BASE_PRICE_PERCENT, ChargerTariff, NIGHT_MINUTES, Scenario};
 
 use crate::{OfficeCommand, OfficeCommandKind};
@@ -39,10 +39,10 @@ pub(crate) fn assign_tariffs(office: &mut Office, rows: &[ChargerTariff], time: 
     Ok(())
 }
 
-/// Returns the records of prices, as slips that name no charger.
-pub(crate) fn list_tariff_slips(office: &Office) -> Vec<AllowanceSlip> {
+/// Returns the records of prices, as notifications that name no charger.
+pub(crate) fn list_tariff_notifications(office: &Office) -> Vec<AllowanceNotification> {
     let directory = TariffDrafts::new(office).get_directory();
     let numbers = BTreeSet::from_iter(directory.get_tariffs().list_price_records());
     let records = numbers.into_iter().filter_map(|number| directory.get_public_record(number).cloned());
-    records.map(|record| AllowanceSlip { record, chargers: [].into() }).collect()
+    records.map(|record| AllowanceNotification { record, chargers: [].into() }).collect()
 }

@@ -34,8 +34,8 @@ pub enum OfficeCommandKind {
         sets: ValleySets,
         is_regional: bool,
     },
-    /// Closes superseded plans without waiting for every log to switch. It is repeated in each round until none is open,
-    /// or until the next plan is published.
+    /// Closes superseded plans without waiting for every log to switch. It is repeated in each round until none is
+    /// open, or until the next plan is published.
     ForceClosure,
     /// The notice stands from the command's time on, also during a hold. The charger may still be running.
     RetireCharger {
@@ -46,7 +46,8 @@ pub enum OfficeCommandKind {
     EnrollCharger {
         valley: String,
     },
-    /// Declares the quorum sets to be the planner's, as after `office init`, so that the office keeps them fit by itself.
+    /// Declares the quorum sets to be the planner's, as after `office init`, so that the office keeps them fit by
+    /// itself.
     /// Otherwise they count as written by hand. It stands for the whole run.
     DeclarePlannedSets,
     /// In `sim`, makes each driver buy one top-up as a voucher. It stands for the whole run.
@@ -191,7 +192,7 @@ impl Treasurer {
                 | OfficeCommandKind::DeclarePlannedSets
                 | OfficeCommandKind::SellVouchers => {}
                 &OfficeCommandKind::DeclareOutage { charger, ref times } => {
-                    if time < times.end && office.get_node().is_in_good_standing(charger) {
+                    if time < times.end && office.get_node().is_active(charger) {
                         let outages = ChargerOutages::new(office).draft_declaration(charger, times.clone(), time)?;
                         OutageAnnouncer::new(office).announce_outages(&[(charger, outages)], time)?;
                     }

@@ -20,7 +20,7 @@ impl OfficeClerk {
         let (mut unbooked_wh, mut returned_wh) = (0, 0);
         for stored in phone.list_receipts()? {
             let ReceiptTerms { charger, sequence, paid_wh, .. } = stored.receipt.terms;
-            if node.is_in_good_standing(charger) && sequence >= node.get_replica().get_final_length(charger) {
+            if node.is_active(charger) && sequence >= node.get_replica().get_final_length(charger) {
                 unbooked_wh += i64::from(paid_wh);
                 returned_wh += stored.delivery.map_or(0, |delivery| i64::from(delivery.returned_wh));
             }

@@ -11,7 +11,8 @@ use cowbridge_node::{Identity, Network};
 use cowbridge_office::create_genesis;
 use cowbridge_phone::{Phone, Region};
 use cowbridge_protocol::{
-    AllowanceSlip, ChargerId, ChargerInfo, Directory, DriverId, Genesis, Hash, Openings, Record, SecretKey, SharedCache,
+    AllowanceNotification, ChargerId, ChargerInfo, Directory, DriverId, Genesis, Hash, Openings, Record, SecretKey,
+    SharedCache,
 };
 use cowbridge_runtime::{FileFormat, GenesisFile, StoredOpenings};
 use cowbridge_scenario::{DAY_S, Identifiers, Scenario, Visit};
@@ -27,7 +28,7 @@ pub struct World {
     pub network: Network,
     pub region: Region,
     pub office_identity: Identity,
-    pub founding_allowances: Vec<AllowanceSlip>,
+    pub founding_allowances: Vec<AllowanceNotification>,
     /// Holds the frames of the simulated chargers' archives.
     pub archive_pool: FramePool,
 }
@@ -175,8 +176,8 @@ impl World {
         path: &Path,
     ) -> anyhow::Result<()> {
         let Identity { network, secret_key, .. } = &self.office_identity;
-        let enrolments = Record::sign_founding_records(network, secret_key, echo_rules);
-        Ok(GenesisFile { genesis: genesis.clone(), enrolments }.write(path)?)
+        let enrollments = Record::sign_founding_records(network, secret_key, echo_rules);
+        Ok(GenesisFile { genesis: genesis.clone(), enrollments }.write(path)?)
     }
 
     pub fn derive_charger_identity(&self, charger: ChargerId) -> Identity {
@@ -197,7 +198,7 @@ impl World {
             phone.adopt_genesis(self.region.clone(), DriverId(driver), member)?;
             // The records of tariffs must not stay among the wallet's allowances: a wallet with one moves no surplus.
             let (tariffs, allowances): (Vec<_>, Vec<_>) =
-                self.founding_allowances.iter().cloned().partition(|slip| slip.chargers.is_empty());
+                self.founding_allowances.iter().cloned().partition(|notification| notification.chargers.is_empty());
             if !tariffs.is_empty() {
                 phone.adopt_founding_allowances(&tariffs)?;
             }

@@ -1,7 +1,7 @@
 //! What a correct meter could have measured, given the readings of a faulty one. It shares no code with the model.
 
 /// The rating of the harness's connector.
-pub const MAXIMUM_WH_PER_S: u64 = 10;
+pub const MAX_WH_PER_S: u64 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Reading {
@@ -12,7 +12,7 @@ pub struct Reading {
 /// The most that a correct register gains in `duration_s`: 20% above the rating, with 2 s of clock resolution and one
 /// step of 100 Wh.
 fn compute_limit_wh(duration_s: u64) -> u64 {
-    (duration_s + 2) * MAXIMUM_WH_PER_S * 12 / 10 + 100
+    (duration_s + 2) * MAX_WH_PER_S * 12 / 10 + 100
 }
 
 /// Returns the energy between two readings, if one correct register can show both.
@@ -39,8 +39,9 @@ fn measure_delayed_rise_wh(earlier: Reading, later: Reading) -> Option<u64> {
     measure_rise_wh(Reading { elapsed_s: earlier.elapsed_s.saturating_sub(20), ..earlier }, later)
 }
 
-/// Returns the most energy that a correct register can have measured, if any of `readings` may be foreign, and the register
-/// may be reset or offset. A count begins at the first reading, or at consecutive readings that agree: three, or the last two.
+/// Returns the most energy that a correct register can have measured, if any of `readings` may be foreign, and the
+/// register may be reset or offset. A count begins at the first reading, or at consecutive readings that agree: three,
+/// or the last two.
 pub fn find_longest_count_wh(readings: &[Reading]) -> u64 {
     // The energy up to each reading, if that reading is correct.
     let mut energies_wh: Vec<Option<u64>> = Vec::new();

@@ -7,9 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use serde_json::json;
 
-use crate::correct_meter::{
-    MAXIMUM_WH_PER_S, Reading, find_correct_session_wh, find_longest_count_wh, measure_rise_wh,
-};
+use crate::correct_meter::{MAX_WH_PER_S, Reading, find_correct_session_wh, find_longest_count_wh, measure_rise_wh};
 use crate::harness::{Harness, VERSIONS, select_seeds};
 
 const SEED_COUNT: u64 = 6_000;
@@ -18,7 +16,7 @@ const SEEDS_PER_AMBIGUOUS_SESSION: u64 = 30_000;
 const SAMPLE_INTERVAL_S: u64 = 10;
 const STOP_LATENCY_S: u64 = 5;
 /// The bound of `docs/stations.md`.
-const MAXIMUM_EXCESS_WH: u64 = MAXIMUM_WH_PER_S * (2 * SAMPLE_INTERVAL_S + STOP_LATENCY_S + 2);
+const MAX_EXCESS_WH: u64 = MAX_WH_PER_S * (2 * SAMPLE_INTERVAL_S + STOP_LATENCY_S + 2);
 /// More than the connector delivers in the longest session here. A smaller error that the stop reading shares can
 /// equal real consumption, so that no observer could tell the two apart.
 const LARGE_RANGE_WH: std::ops::Range<u64> = 100_000..50_000_000;
@@ -158,7 +156,7 @@ impl FaultyStation {
     /// Charges until the car has `demand_wh` or a remote stop takes effect. The station enforces no profile.
     fn run_session(&mut self, version: Version, paid_wh: u32, demand_wh: u64) -> Harness {
         let mut harness = Harness::new_started_at(version, paid_wh, self.read_register());
-        let (mut wh_per_s, mut stop_at_s) = (self.rng.random_range(1..=MAXIMUM_WH_PER_S), None);
+        let (mut wh_per_s, mut stop_at_s) = (self.rng.random_range(1..=MAX_WH_PER_S), None);
         for elapsed_s in 1.. {
             harness.advance_time(1);
             self.elapsed_s = elapsed_s;
@@ -167,7 +165,7 @@ impl FaultyStation {
             if elapsed_s % SAMPLE_INTERVAL_S == 0 {
                 self.send_sample(&mut harness);
                 if self.rng.random_bool(0.05) {
-                    wh_per_s = self.rng.random_range(0..=2 * MAXIMUM_WH_PER_S).min(MAXIMUM_WH_PER_S);
+                    wh_per_s = self.rng.random_range(0..=2 * MAX_WH_PER_S).min(MAX_WH_PER_S);
                     harness.send_charging_state(if wh_per_s == 0 { "SuspendedEV" } else { "Charging" });
                 }
             }
@@ -201,7 +199,7 @@ fn run_faulty_session(seed: u64, has_small_errors: bool) -> (FaultyStation, u32,
 fn judge_session(seed: u64) -> Verdict {
     let (FaultyStation { delivered_wh, erased_wh, hidden_wh, trace, .. }, paid_wh, billed_wh) =
         run_faulty_session(seed, false);
-    let overrun_wh = delivered_wh.saturating_sub(u64::from(paid_wh) + MAXIMUM_EXCESS_WH);
+    let overrun_wh = delivered_wh.saturating_sub(u64::from(paid_wh) + MAX_EXCESS_WH);
     if billed_wh <= delivered_wh && overrun_wh <= erased_wh {
         Verdict::Correct
     } else if billed_wh <= delivered_wh.max(find_correct_session_wh(&trace).unwrap_or(0))
@@ -235,8 +233,8 @@ fn no_driver_pays_for_more_than_was_delivered_and_delivery_is_bounded() {
     assert!(ambiguous.len() as u64 <= seed_count / SEEDS_PER_AMBIGUOUS_SESSION);
 }
 
-/// A small error can look like consumption, so a bill above the delivered energy needs a witness: a session with a correct
-/// register that sends the same readings, amid faults that the bill must tolerate, and delivers that much.
+/// A small error can look like consumption, so a bill above the delivered energy needs a witness: a session with a
+/// correct register that sends the same readings, amid faults that the bill must tolerate, and delivers that much.
 #[test]
 fn small_errors_bill_no_more_than_a_correct_register_could_show() {
     let seeds = select_seeds(SEED_COUNT);
@@ -335,6 +333,6 @@ fn correct_meter_is_billed_exactly_and_delivers_the_payment() {
             "seed={seed}"
         );
         let undelivered_wh = u64::from(paid_wh) - station.delivered_wh;
-        assert!(undelivered_wh <= MAXIMUM_WH_PER_S * (SAMPLE_INTERVAL_S + STOP_LATENCY_S), "seed={seed}");
+        assert!(undelivered_wh <= MAX_WH_PER_S * (SAMPLE_INTERVAL_S + STOP_LATENCY_S), "seed={seed}");
     }
 }

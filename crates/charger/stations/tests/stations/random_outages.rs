@@ -1,5 +1,5 @@
-//! Sessions of a correct station with random outages, pauses, boots and restarts, and a second car. Each bill is checked
-//! against the energy that the payer's car has received.
+//! Sessions of a correct station with random outages, pauses, boots and restarts, and a second car. Each bill is
+//! checked against the energy that the payer's car has received.
 
 use std::collections::VecDeque;
 
@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use serde_json::{Value, json};
 
-use crate::correct_meter::MAXIMUM_WH_PER_S;
+use crate::correct_meter::MAX_WH_PER_S;
 use crate::harness::{Harness, VERSIONS, format_time, is_sample_request, parse_schedule, select_seeds};
 
 const SEED_COUNT: u64 = 2_000;
@@ -22,9 +22,9 @@ const REPORT_TIMEOUT_S: u64 = 180;
 const FAULT_PERIOD_S: u64 = 1_000;
 const SESSION_TIMEOUT_S: u64 = 6_000;
 /// A profile allows two sampling intervals, is renewed once it is off by a third, and has 2 s of clock resolution.
-const MAXIMUM_EXCESS_WH: u64 = MAXIMUM_WH_PER_S * (3 * SAMPLE_INTERVAL_S + 2);
+const MAX_EXCESS_WH: u64 = MAX_WH_PER_S * (3 * SAMPLE_INTERVAL_S + 2);
 /// The remote stop precedes the payment by one sampling interval and the stop latency.
-const MAXIMUM_SHORTFALL_WH: u64 = MAXIMUM_WH_PER_S * (SAMPLE_INTERVAL_S + 5);
+const MAX_SHORTFALL_WH: u64 = MAX_WH_PER_S * (SAMPLE_INTERVAL_S + 5);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
@@ -196,7 +196,7 @@ fn draw_fault(rng: &mut ChaCha8Rng, duration_s: u64) -> Fault {
 fn check_session(seed: u64, variant: Variant) -> Result<(), String> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (version, paid_wh) = (VERSIONS[seed as usize % 2], rng.random_range(300..5_000));
-    let wh_per_s = rng.random_range(2..=MAXIMUM_WH_PER_S);
+    let wh_per_s = rng.random_range(2..=MAX_WH_PER_S);
     // The payer may never arrive, and may stay to the end. No station can tell cars apart within the payment's timeout.
     let arrival_s = if rng.random_bool(0.8) { rng.random_range(1..PLUG_TIMEOUT_S) } else { SESSION_TIMEOUT_S };
     let departure_s = if rng.random() { arrival_s + rng.random_range(2..600) } else { SESSION_TIMEOUT_S };
@@ -284,7 +284,8 @@ fn check_session(seed: u64, variant: Variant) -> Result<(), String> {
     let hides_pause = |&(start_s, duration_s, kind): &(u64, u64, Fault), pause_s: u64| {
         let stored_age_s = if kind.loses_state() && pause_s < start_s { 0 } else { start_s.saturating_sub(arrival_s) };
         let next_sample_s = arrival_s + stored_age_s.max(1).next_multiple_of(SAMPLE_INTERVAL_S);
-        // OCPP 2.0.1 queues an event for the pause. A later loss of the state returns to the checkpoint of this restart.
+        // OCPP 2.0.1 queues an event for the pause. A later loss of the state returns to the checkpoint of this
+        // restart.
         let is_event_lost =
             matches!(kind, Fault::Downtime { .. }) && faults.iter().any(|it| it.0 > start_s && it.2.loses_state());
         (version == Version::V16 || is_event_lost)
@@ -295,8 +296,8 @@ fn check_session(seed: u64, variant: Variant) -> Result<(), String> {
     let is_pause_unproven = harness.list_flags().contains(&Flag::MeterFrozen)
         && pause.as_ref().is_some_and(|pause| faults.iter().any(|fault| hides_pause(fault, pause.start)));
     let is_correct = (is_refused || billed_wh == [delivered_wh.min(paid_wh) as u32])
-        && delivered_wh <= paid_wh + MAXIMUM_EXCESS_WH
-        && (!is_complete || is_pause_unproven || delivered_wh + MAXIMUM_SHORTFALL_WH >= paid_wh);
+        && delivered_wh <= paid_wh + MAX_EXCESS_WH
+        && (!is_complete || is_pause_unproven || delivered_wh + MAX_SHORTFALL_WH >= paid_wh);
     is_correct.then_some(()).ok_or_else(|| {
         format!(
             "seed={seed} paid_wh={paid_wh} billed_wh={billed_wh:?} delivered_wh={delivered_wh} wh_per_s={wh_per_s} \

@@ -9,7 +9,7 @@ use crate::profiles::{
     advance_silent_pause, create_charging_station, is_stopped_after_outage, send_queued, send_undated_status,
 };
 
-const MAXIMUM_PAUSE_S: u64 = 43_200;
+const MAX_PAUSE_S: u64 = 43_200;
 
 /// The register is frozen, so the readings are those of a true pause.
 #[test]
@@ -37,7 +37,7 @@ fn new_energy_begins_a_new_pause() {
     let mut harness = Harness::new_started(Version::V16, 1_000);
     harness.send_status("SuspendedEV");
     for register_wh in [1_100, 1_200] {
-        harness.advance_time(MAXIMUM_PAUSE_S);
+        harness.advance_time(MAX_PAUSE_S);
         harness.send_reading(register_wh);
     }
     assert!(!harness.has_remote_stop());
@@ -155,7 +155,7 @@ fn clock_step_at_a_station_that_sends_no_timestamp_in_a_pause_ends_the_session()
         }
         send_undated_status(&mut harness, "SuspendedEVSE");
         harness.station_epoch_s = Some(harness.epoch_s + 3_600);
-        harness.advance_time(MAXIMUM_PAUSE_S + 2);
+        harness.advance_time(MAX_PAUSE_S + 2);
         assert!(harness.has_remote_stop());
         harness.send_stop(json!(1_500));
         assert_eq!((harness.list_billed_wh(), harness.list_flags()), (vec![500], vec![Flag::PauseExceeded]));

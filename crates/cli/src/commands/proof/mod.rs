@@ -58,7 +58,7 @@ struct ProofFile {
     network: Hash,
     accused: ChargerId,
     /// Lets an older roster verify evidence against a charger that joined later.
-    enrolment: Option<Arc<Record>>,
+    enrollment: Option<Arc<Record>>,
     evidence: Arc<Evidence>,
 }
 
@@ -84,8 +84,8 @@ fn export_proof(ExportArguments { charger: name, config, output }: ExportArgumen
         directory.list_charger_logs(accused).find(|id| node.get_evidence().contains_key(id)).unwrap_or(accused);
     let evidence = node.get_evidence().get(&accused).cloned();
     let evidence = evidence.with_context(|| format!("this charger holds no evidence against {name:?}"))?;
-    let enrolment = directory.get_enrolment(accused).cloned();
-    ProofFile { network: *directory.get_network(), accused, enrolment, evidence }.write_output(&output)?;
+    let enrollment = directory.get_enrollment(accused).cloned();
+    ProofFile { network: *directory.get_network(), accused, enrollment, evidence }.write_output(&output)?;
     println!("Wrote the evidence against {name} to {}", output.display());
     Ok(())
 }
@@ -99,8 +99,8 @@ fn check_proof(arguments: CheckArguments, prints_explanation: bool) -> anyhow::R
         None => RosterFile::read(&arguments.roster.expect("clap requires a verifier"))?.build_directory()?,
     };
     ensure!(file.network == *directory.get_network(), "{path} belongs to another cooperative");
-    if let Some(enrolment) = file.enrolment {
-        directory.apply_record(&directory.verify_record(Arc::unwrap_or_clone(enrolment))?);
+    if let Some(enrollment) = file.enrollment {
+        directory.apply_record(&directory.verify_record(Arc::unwrap_or_clone(enrollment))?);
     }
     let name = directory.format_charger(file.accused);
     let verdict =

@@ -1,6 +1,6 @@
 //! Votes on a majority's echoes.
 
-use cowbridge_fba::{EchoRule, NodeIndex, QuorumSet, Side};
+use cowbridge_fba::{EchoRule, NodeIndex, QuorumSet, VotePhase};
 
 use crate::is_large_run;
 use crate::model::Head;
@@ -36,7 +36,7 @@ fn forked_log_keeps_every_invariant() {
     let heads = if is_large_run() { "a b aa" } else { "a b" };
     create_five_validators(heads).check_exhaustively(|_, state| {
         state.is_final_everywhere(0, 1)
-            && state.logs[0].iter().any(|position| position.released_claims[Side::Voted as usize] != Head::EMPTY)
+            && state.logs[0].iter().any(|position| position.released_claims[VotePhase::Voted as usize] != Head::EMPTY)
     });
 }
 
@@ -49,22 +49,22 @@ fn stopped_log_keeps_every_invariant() {
 
 #[test]
 fn lowering_any_threshold_by_one_violates_an_invariant() {
-    const ACCEPT: Rule = Rule::Back(Side::Accepted);
+    const ACCEPT: Rule = Rule::Back(VotePhase::Accepted);
     let thresholds: [(&[_], _, _); _] = [
-        (&[Rule::Back(Side::Voted)], Side::Echoed, CONVERGENCE),
-        (&[ACCEPT, Rule::Finalize], Side::Echoed, AGREEMENT),
-        (&[ACCEPT], Side::Voted, CONVERGENCE),
-        (&[ACCEPT], Side::Accepted, CONVERGENCE),
-        (&[Rule::Replace], Side::Echoed, REPLACEMENT),
+        (&[Rule::Back(VotePhase::Voted)], VotePhase::Echoed, CONVERGENCE),
+        (&[ACCEPT, Rule::Finalize], VotePhase::Echoed, AGREEMENT),
+        (&[ACCEPT], VotePhase::Voted, CONVERGENCE),
+        (&[ACCEPT], VotePhase::Accepted, CONVERGENCE),
+        (&[Rule::Replace], VotePhase::Echoed, REPLACEMENT),
     ];
     let mut cooperative = Cooperative { has_replacements: true, ..create_five_validators("a b") };
-    for (rules, side, invariant) in thresholds {
+    for (rules, phase, invariant) in thresholds {
         cooperative.logs[0].may_stop = invariant == REPLACEMENT;
-        assert!(cooperative.can_violate(Defect::LoweredThreshold(rules, side), invariant), "{rules:?}, {side:?}");
+        assert!(cooperative.can_violate(Defect::LoweredThreshold(rules, phase), invariant), "{rules:?}, {phase:?}");
     }
     // Three of five accepts still contain an honest blocking set, so only the smallest set has no slack here.
     cooperative.logs[0].plans = vec![create_echo_plan(3, NodeIndex::range(0..3))];
-    assert!(cooperative.can_violate(Defect::LoweredThreshold(&[Rule::Finalize], Side::Accepted), CONVERGENCE));
+    assert!(cooperative.can_violate(Defect::LoweredThreshold(&[Rule::Finalize], VotePhase::Accepted), CONVERGENCE));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::array;
 
-use cowbridge_fba::{Federation, MAX_QUORUM_SET_DEPTH, NodeIndex, QuorumSet, QuorumSetError, Side};
+use cowbridge_fba::{Federation, MAX_QUORUM_SET_DEPTH, NodeIndex, QuorumSet, QuorumSetError, VotePhase};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -72,7 +72,7 @@ fn federation_matches_enumeration_after_every_declaration() {
             };
             let is_quorum = |nodes| has_all_slices(nodes) && (own_node.is_none() || contains_node(nodes, 0));
             let (voted, accepted) = (generate_lengths(&mut random), generate_lengths(&mut random));
-            let get_lengths = |node, side| (if side == Side::Accepted { &accepted } else { &voted })[node];
+            let get_lengths = |node, phase| (if phase == VotePhase::Accepted { &accepted } else { &voted })[node];
             let expected = find_by_enumeration(&accepted, is_quorum);
             assert_eq!(federation.find_final_lengths(get_lengths).get_lengths(), expected, "seed={seed}");
             let expected = find_by_enumeration(&accepted, has_all_slices);
@@ -93,8 +93,9 @@ fn fast_quorum_without_tolerated_byzantine_nodes_satisfies_the_original_set() {
         let set = generate_backbone_set(&mut ChaCha8Rng::seed_from_u64(seed), 8);
         let fast_set = set.derive_fast_set().unwrap();
         for byzantine_nodes in 0..256 {
-            let is_split = (0..256)
-                .any(|side| is_satisfied(&set, side | byzantine_nodes) && is_satisfied(&set, !side | byzantine_nodes));
+            let is_split = (0..256).any(|phase| {
+                is_satisfied(&set, phase | byzantine_nodes) && is_satisfied(&set, !phase | byzantine_nodes)
+            });
             let mut fast_quorums = (0..256).filter(|&nodes| is_satisfied(&fast_set, nodes));
             assert!(
                 is_split || fast_quorums.all(|nodes| is_satisfied(&set, nodes & !byzantine_nodes)),

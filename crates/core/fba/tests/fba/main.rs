@@ -1,4 +1,5 @@
-//! Tests of federated voting. `MODEL_CHECK_LARGE=1` selects larger logs and more seeds (`journal/model-checking.md`).
+//! Tests of federated voting. `MODEL_CHECK_LARGE=1` selects larger logs and more seeds
+//! (`journal/decisions/agreement/model-checking.md`).
 
 mod abandonments;
 mod ballot;

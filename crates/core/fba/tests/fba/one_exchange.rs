@@ -1,6 +1,6 @@
 //! Fast quorums and their preconditions, and the certificate rule that they replace.
 
-use cowbridge_fba::{Federation, NodeIndex, OneExchangeError, QuorumSet, Side, check_one_exchange};
+use cowbridge_fba::{Federation, NodeIndex, OneExchangeError, QuorumSet, VotePhase, check_one_exchange};
 
 use crate::model::{
     AGREEMENT, CONVERGENCE, CertificateStorage, EARLY_FINALITY, FINALITY, Rule, SWITCH_THEN_FINALITY, System,
@@ -74,7 +74,7 @@ fn fast_quorum_counts_only_voters_that_share_the_quorum_set() {
         observer.declare_quorum_set(node, &backbone_set);
     }
     let find_final = |observer: &Federation| {
-        observer.find_final_lengths(|node, side| [(node.0 + 1) * u32::from(side == Side::Echoed)]).get_lengths()
+        observer.find_final_lengths(|node, phase| [(node.0 + 1) * u32::from(phase == VotePhase::Echoed)]).get_lengths()
     };
     assert_eq!(find_final(&observer), [0]);
     observer.enable_one_exchange();

@@ -2,7 +2,7 @@
 //!
 //! An account protects against the replay of grants, links and orders, so it is never forgotten. What stays in memory
 //! is its driver and the index of its page: with the pages' references about 4 bytes instead of 52. See
-//! `journal/bounded-state.md`.
+//! `journal/decisions/charger/bounded-state.md`.
 
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{ChannelLink, DriverId};

@@ -1,5 +1,5 @@
 //! Certified checkpoints: proposing, signing, assembling and relaying them, and taking their heads as final. See
-//! `journal/certificates.md`.
+//! `journal/decisions/agreement/certificates.md`.
 
 mod certificate_guard;
 mod commitments;

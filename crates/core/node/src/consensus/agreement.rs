@@ -2,9 +2,9 @@
 
 use cowbridge_fba::Succession;
 use cowbridge_ledger::Rejection;
-use cowbridge_protocol::{Accusation, ChargerId, Evidence, Side, ValleyIndex};
+use cowbridge_protocol::{Accusation, ChargerId, Evidence, ValleyIndex, VotePhase};
 
-use super::Round;
+use super::ConsensusContext;
 use crate::replica::{
     BallotEditor, Damage, LANE_COUNT, Lanes, Log, combine_lanes, exceeds_anywhere, keep_lengths_above,
 };
@@ -17,7 +17,7 @@ pub(super) struct Batch<'a> {
     pub logs: &'a [ChargerId],
 }
 
-impl Round<'_> {
+impl ConsensusContext<'_> {
     /// Applies the voting rules until nothing changes. The result is in memory only: see [`crate::Node::commit`].
     pub fn run_voting_rules(&mut self) {
         if let Some(own_log) = self.replica.get_own_log()
@@ -129,16 +129,16 @@ impl Round<'_> {
         self.replica.collect_lanes(batch.valley, batch.index, Log::get_held) != self.collect_confirmed_lengths(batch)
     }
 
-    /// Votes, ratifies and accepts. The claims of others can unlock entries to echo, and that echo can complete a quorum,
-    /// so the rules repeat.
+    /// Votes, ratifies and accepts. The claims of others can unlock entries to echo, and that echo can complete a
+    /// quorum, so the rules repeat.
     fn apply_derived_rules(&mut self, batch: &Batch) {
         let mut has_new_echo = true;
         while std::mem::take(&mut has_new_echo) {
-            Side::DERIVED.into_iter().for_each(|side| has_new_echo |= self.apply_rule(side, batch));
+            VotePhase::DERIVED.into_iter().for_each(|phase| has_new_echo |= self.apply_rule(phase, batch));
         }
     }
 
-    fn mark_changed_claims(&mut self, batch: &Batch, old_lengths: &[Lanes; Side::COUNT]) {
+    fn mark_changed_claims(&mut self, batch: &Batch, old_lengths: &[Lanes; VotePhase::COUNT]) {
         let lengths = self.collect_own_lengths(batch);
         for (lane, &id) in batch.logs.iter().enumerate() {
             if lengths.iter().zip(old_lengths).any(|(new, old)| new[lane] != old[lane]) {
@@ -148,14 +148,14 @@ impl Round<'_> {
     }
 
     /// Returns what the node backs of the followed branches. A detached claim counts up to its fork.
-    fn collect_own_lengths(&self, batch: &Batch) -> [Lanes; Side::COUNT] {
-        let mut lengths = [Lanes::default(); Side::COUNT];
+    fn collect_own_lengths(&self, batch: &Batch) -> [Lanes; VotePhase::COUNT] {
+        let mut lengths = [Lanes::default(); VotePhase::COUNT];
         for (lane, &id) in batch.logs.iter().enumerate() {
             let log = self.replica.get_log(id);
-            for side in Side::ALL {
-                lengths[side as usize][lane] = match log.is_detached(side) {
-                    true => self.consensus.forks.get(&id).map_or(0, |fork| fork.own_common_lengths[side as usize]),
-                    false => log.get_length(side),
+            for phase in VotePhase::ALL {
+                lengths[phase as usize][lane] = match log.is_detached(phase) {
+                    true => self.consensus.forks.get(&id).map_or(0, |fork| fork.own_common_lengths[phase as usize]),
+                    false => log.get_length(phase),
                 };
             }
         }
@@ -166,22 +166,22 @@ impl Round<'_> {
         self.replica.collect_lanes(batch.valley, batch.index, Log::get_confirmed)
     }
 
-    /// Returns whether the node applies the rule of `side` in `valley`. Votes and ratifications matter only to others:
+    /// Returns whether the node applies the rule of `phase` in `valley`. Votes and ratifications matter only to others:
     /// a node that publishes nothing follows a blocking set, which every final entry has.
-    pub(super) fn uses_side(&self, side: Side, valley: ValleyIndex) -> bool {
+    pub(super) fn uses_phase(&self, phase: VotePhase, valley: ValleyIndex) -> bool {
         let committee = &self.consensus.committees.list_committees()[usize::from(valley)];
-        committee.get_succession().uses_side(side)
-            && (side != Side::Ratified || committee.supports_ratification())
-            && (!side.is_releasable() || self.is_publishing_on(committee))
+        committee.get_succession().uses_phase(phase)
+            && (phase != VotePhase::Ratified || committee.supports_ratification())
+            && (!phase.is_releasable() || self.is_publishing_on(committee))
     }
 
     /// Returns a function that gives what a member has backed of the followed branches beyond their final lengths.
-    fn read_backed_lengths(&self, batch: &Batch) -> impl Fn(ChargerId, Side) -> Lanes {
+    fn read_backed_lengths(&self, batch: &Batch) -> impl Fn(ChargerId, VotePhase) -> Lanes {
         let committee = &self.consensus.committees.list_committees()[usize::from(batch.valley)];
         let (own_lengths, floors) = (self.collect_own_lengths(batch), self.collect_confirmed_lengths(batch));
-        move |id, side| {
+        move |id, phase| {
             keep_lengths_above(
-                &committee.get_backed_lengths(id, side, batch.index, &own_lengths[side as usize]),
+                &committee.get_backed_lengths(id, phase, batch.index, &own_lengths[phase as usize]),
                 &floors,
             )
         }
@@ -191,34 +191,34 @@ impl Round<'_> {
         self.consensus.committees.list_committees()[usize::from(batch.valley)].get_succession()
     }
 
-    pub(super) fn find_justified_lengths(&self, side: Side, batch: &Batch) -> Lanes {
+    pub(super) fn find_justified_lengths(&self, phase: VotePhase, batch: &Batch) -> Lanes {
         let (terms, floors) =
             (self.replica.collect_terms(batch.valley, batch.index), self.collect_confirmed_lengths(batch));
-        self.get_succession(batch).find_justified_lengths(side, &terms, &floors, self.read_backed_lengths(batch))
+        self.get_succession(batch).find_justified_lengths(phase, &terms, &floors, self.read_backed_lengths(batch))
     }
 
-    /// Backs on `side` what the claims of the members justify. Returns whether a checked prefix grew beyond that, so that
-    /// the node's own echo may justify more.
-    fn apply_rule(&mut self, side: Side, batch: &Batch) -> bool {
-        if !self.uses_side(side, batch.valley) {
+    /// Backs on `phase` what the claims of the members justify. Returns whether a checked prefix grew beyond that, so
+    /// that the node's own echo may justify more.
+    fn apply_rule(&mut self, phase: VotePhase, batch: &Batch) -> bool {
+        if !self.uses_phase(phase, batch.valley) {
             return false;
         }
         let (mut has_new_echo, mut unchecked_lengths) = (false, Lanes::default());
-        let lengths = self.find_justified_lengths(side, batch);
+        let lengths = self.find_justified_lengths(phase, batch);
         self.replica.prefetch_unchecked_entries(batch.logs, &lengths);
         for (lane, (&id, mut length)) in batch.logs.iter().zip(lengths).enumerate() {
             let log = self.replica.get_log(id);
-            if length > log.get_length(side) && log.can_claim(side) {
-                if side == Side::Ratified {
+            if length > log.get_length(phase) && log.can_claim(phase) {
+                if phase == VotePhase::Ratified {
                     length = length.min(self.find_followed_ratification_limit(id));
                 }
                 has_new_echo |= self.check_and_echo(id, length) && self.replica.get_log(id).get_checked() > length;
-                BallotEditor::new(self.replica, id).back_followed_branch(side, length);
+                BallotEditor::new(self.replica, id).back_followed_branch(phase, length);
                 let log = self.replica.get_log(id);
-                unchecked_lengths[lane] = if length > log.get_length(side) { length } else { 0 };
+                unchecked_lengths[lane] = if length > log.get_length(phase) { length } else { 0 };
             }
         }
-        if side == Side::Accepted && unchecked_lengths != Lanes::default() {
+        if phase == VotePhase::Accepted && unchecked_lengths != Lanes::default() {
             self.accept_unchecked_entries(batch, &unchecked_lengths);
         }
         has_new_echo
@@ -230,7 +230,7 @@ impl Round<'_> {
         let lengths = self.limit_to_confirmed_lengths(batch, justified_lengths);
         for (&id, length) in batch.logs.iter().zip(lengths).filter(|&(_, length)| length > 0) {
             self.replica.decode_ahead(id, length);
-            BallotEditor::new(self.replica, id).back_followed_branch(Side::Accepted, length);
+            BallotEditor::new(self.replica, id).back_followed_branch(VotePhase::Accepted, length);
         }
     }
 
@@ -257,7 +257,7 @@ impl Round<'_> {
         let ballot = self.replica.get_log(id).get_ballot();
         if self.replica.get_directory().get_plans().find_seal(id).is_some() {
             BallotEditor::new(self.replica, id).seal_log();
-        } else if !ballot.is_stopped() && !self.evidence.is_in_good_standing(id, self.replica) {
+        } else if !ballot.is_stopped() && !self.evidence.is_active(id, self.replica) {
             BallotEditor::new(self.replica, id).stop_log();
         }
         if self.replica.get_log(id).get_ballot() != ballot {
@@ -283,8 +283,8 @@ impl Round<'_> {
             .map_or(0, |succession| succession.find_vote_limit(terms, final_length))
     }
 
-    /// Checks new entries, and echoes them. Returns whether the checked prefix grew. An honest validator has checked the
-    /// authorizations below `authorized_length`.
+    /// Checks new entries, and echoes them. Returns whether the checked prefix grew. An honest validator has checked
+    /// the authorizations below `authorized_length`.
     fn check_and_echo(&mut self, id: ChargerId, authorized_length: u32) -> bool {
         let has_grown = self.replica.check_entries(id, self.find_trusted_length(id).max(authorized_length));
         self.echo_checked_entries(id);
@@ -301,27 +301,29 @@ impl Round<'_> {
             .get_own_log()
             .filter(|&own_log| own_log == id)
             .and_then(|id| self.store.get_own_trusted_length(id, self.replica));
-        let backed_lengths = Side::ALL.map(|side| log.get_length(side));
+        let backed_lengths = VotePhase::ALL.map(|phase| log.get_length(phase));
         backed_lengths.into_iter().chain(own_length).fold(log.get_certified(), u32::max)
     }
 
     fn echo_checked_entries(&mut self, id: ChargerId) {
         let log = self.replica.get_log(id);
-        if log.get_checked() > log.get_length(Side::Echoed)
+        if log.get_checked() > log.get_length(VotePhase::Echoed)
             && self.replica.get_own_log().is_some()
             && !self.must_withhold_first_echo(id)
         {
             let vote_limit = self.find_vote_limit(id);
-            BallotEditor::new(self.replica, id).back_followed_branch(Side::Echoed, vote_limit);
+            BallotEditor::new(self.replica, id).back_followed_branch(VotePhase::Echoed, vote_limit);
         }
     }
 
-    /// The office reissues an abandoned log's credit once its successor's first entry is final. So a validator echoes that
-    /// entry only if it holds the cited head: any other branch that it has backed then convicts the origin. It also needs the
-    /// closure of that log's plan, without which it would later accept another branch on the old validators' votes.
+    /// The office reissues an abandoned log's credit once its successor's first entry is final. So a validator echoes
+    /// that entry only if it holds the cited head: any other branch that it has backed then convicts the origin. It
+    /// also needs the closure of that log's plan, without which it would later accept another branch on the old
+    /// validators' votes.
     fn must_withhold_first_echo(&self, id: ChargerId) -> bool {
         let (replica, log) = (&*self.replica, self.replica.get_log(id));
-        let is_new = log.get_length(Side::Echoed) == 0 && log.get_confirmed() == 0 && replica.get_own_log() != Some(id);
+        let is_new =
+            log.get_length(VotePhase::Echoed) == 0 && log.get_confirmed() == 0 && replica.get_own_log() != Some(id);
         is_new
             && replica.get_directory().find_predecessor_log(id).is_some_and(|predecessor| {
                 replica
@@ -376,13 +378,13 @@ impl Round<'_> {
     /// Compares the followed branch with the detached claims, once it is long enough. `resolve_forks` looks for those
     /// that lie on another branch.
     fn recover_ballot(&mut self, id: ChargerId) {
-        for side in [Side::Accepted].into_iter().chain(Side::TENTATIVE) {
+        for phase in [VotePhase::Accepted].into_iter().chain(VotePhase::TENTATIVE) {
             let log = self.replica.get_log(id);
-            let Some(expected) = log.get_detached_claim(side) else { continue };
-            let hash = self.replica.get_hash(id, log.get_ballot().get_length(side));
+            let Some(expected) = log.get_detached_claim(phase) else { continue };
+            let hash = self.replica.get_hash(id, log.get_ballot().get_length(phase));
             match hash.map(|hash| self.identity.compute_fingerprint(&hash) == expected) {
-                Some(true) => BallotEditor::new(self.replica, id).attach_claim(side),
-                _ if side == Side::Accepted => return,
+                Some(true) => BallotEditor::new(self.replica, id).attach_claim(phase),
+                _ if phase == VotePhase::Accepted => return,
                 // The claim stays on record until an accept supersedes it. Statements that carry it may still travel,
                 // so the node must not tell the office that it backed less.
                 Some(false) if !log.get_ballot().is_stopped() => BallotEditor::new(self.replica, id).stop_log(),

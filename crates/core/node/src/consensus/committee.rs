@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cowbridge_fba::{Federation, QuorumPolicy, Succession};
-use cowbridge_protocol::{ChargerId, Side, Statement, ValleyIndex, Valleys};
+use cowbridge_protocol::{ChargerId, Statement, ValleyIndex, Valleys, VotePhase};
 
 use super::member::SingleClaim;
 use super::members::Members;
@@ -128,8 +128,8 @@ impl Committee {
         }
     }
 
-    /// Drops the members of a valley that has become distant, and restores those of one that no longer is. Returns whether
-    /// the committee has gained a member.
+    /// Drops the members of a valley that has become distant, and restores those of one that no longer is. Returns
+    /// whether the committee has gained a member.
     pub(super) fn update_distance(&mut self, replica: &Replica) -> bool {
         let is_distant = replica.is_distant(self.valley);
         std::mem::replace(&mut self.is_distant, is_distant) != is_distant && self.update_members(replica)
@@ -190,14 +190,14 @@ impl Committee {
 
     /// Returns the lengths that `id` claims, on whatever branches.
     #[inline]
-    pub fn get_claimed_lengths(&self, id: ChargerId, side: Side, batch: usize, replica: &Replica) -> Lanes {
-        self.members.get_claimed_lengths(id, side, batch, replica.get_directory().get_valleys())
+    pub fn get_claimed_lengths(&self, id: ChargerId, phase: VotePhase, batch: usize, replica: &Replica) -> Lanes {
+        self.members.get_claimed_lengths(id, phase, batch, replica.get_directory().get_valleys())
     }
 
     /// Returns what `id` has backed on the followed branches. For this node, that is `own_lengths`.
     #[inline(always)]
-    pub fn get_backed_lengths(&self, id: ChargerId, side: Side, batch: usize, own_lengths: &Lanes) -> Lanes {
-        match self.members.find_verified_lengths(id, side, batch) {
+    pub fn get_backed_lengths(&self, id: ChargerId, phase: VotePhase, batch: usize, own_lengths: &Lanes) -> Lanes {
+        match self.members.find_verified_lengths(id, phase, batch) {
             Some(lengths) => lengths,
             None if Some(id) == self.get_federation().get_own_node() => *own_lengths,
             None => Lanes::default(),
@@ -205,9 +205,9 @@ impl Committee {
     }
 
     /// Returns what another charger has backed of the followed branch of `log`.
-    pub fn get_backed_length(&self, id: ChargerId, side: Side, log: ChargerId, valleys: &Valleys) -> u32 {
+    pub fn get_backed_length(&self, id: ChargerId, phase: VotePhase, log: ChargerId, valleys: &Valleys) -> u32 {
         let index = self.get_log_index(log, valleys);
-        self.get_backed_lengths(id, side, index / LANE_COUNT, &Lanes::default())[index % LANE_COUNT]
+        self.get_backed_lengths(id, phase, index / LANE_COUNT, &Lanes::default())[index % LANE_COUNT]
     }
 
     pub fn get_log_index(&self, log: ChargerId, valleys: &Valleys) -> usize {
@@ -218,7 +218,7 @@ impl Committee {
     pub fn list_witnesses(
         &self,
         id: ChargerId,
-        side: Side,
+        phase: VotePhase,
         log: ChargerId,
         valleys: &Valleys,
     ) -> impl Iterator<Item = &Arc<Statement>> {
@@ -226,7 +226,7 @@ impl Committee {
         self.members
             .find_member(id)
             .into_iter()
-            .flat_map(move |member| member.witnesses.list_statements(side, log, index))
+            .flat_map(move |member| member.witnesses.list_statements(phase, log, index))
     }
 
     /// Returns the singles in latest statements that are not on the followed branches, or not yet.
@@ -237,12 +237,12 @@ impl Committee {
     pub(super) fn raise_backing(
         &mut self,
         id: ChargerId,
-        side: Side,
+        phase: VotePhase,
         log: ChargerId,
         length: u32,
         valleys: &Valleys,
     ) -> bool {
-        self.members.raise_backing(id, side, self.get_log_index(log, valleys), length)
+        self.members.raise_backing(id, phase, self.get_log_index(log, valleys), length)
     }
 
     pub(super) fn truncate_backing(&mut self, log: ChargerId, length: u32, valleys: &Valleys) {
@@ -266,7 +266,8 @@ impl Committee {
         self.update_handover(replica)
     }
 
-    /// Finds the logs that this node, as a former validator, may omit from its statements. Returns whether they changed.
+    /// Finds the logs that this node, as a former validator, may omit from its statements. Returns whether they
+    /// changed.
     ///
     /// That its terms are final here is not enough: its claims may be all that the new validators can learn them from.
     /// A quorum of those must claim to have accepted them, which leaves an honest blocking set for everyone else.
@@ -315,25 +316,27 @@ impl Committee {
         })
     }
 
-    /// Returns per side how far its claims could help to finalize, if they all lay on the followed branches.
-    fn find_finalizable_lengths(&self, batch: usize, replica: &Replica) -> [Lanes; Side::COUNT] {
-        let get_claimed = |id, side| match Some(id) == self.get_federation().get_own_node() {
+    /// Returns per phase how far its claims could help to finalize, if they all lay on the followed branches.
+    fn find_finalizable_lengths(&self, batch: usize, replica: &Replica) -> [Lanes; VotePhase::COUNT] {
+        let get_claimed = |id, phase| match Some(id) == self.get_federation().get_own_node() {
             true => [u32::MAX; LANE_COUNT],
-            false if side == Side::Accepted => self.members.get_claimed_accepts(id, batch),
+            false if phase == VotePhase::Accepted => self.members.get_claimed_accepts(id, batch),
             // An accept may imply an echo.
             false => combine_lanes(
-                &self.get_claimed_lengths(id, side, batch, replica),
+                &self.get_claimed_lengths(id, phase, batch, replica),
                 &self.members.get_claimed_accepts(id, batch),
                 u32::max,
             ),
         };
         let floors = replica.collect_lanes(self.valley, batch, Log::get_confirmed);
-        let get_claimed = |id, side| keep_lengths_above(&get_claimed(id, side), &floors);
-        let mut lengths = [Lanes::default(); Side::COUNT];
+        let get_claimed = |id, phase| keep_lengths_above(&get_claimed(id, phase), &floors);
+        let mut lengths = [Lanes::default(); VotePhase::COUNT];
         for plan in self.get_succession().split_plans().1 {
             let tally = plan.federation.find_final_lengths(get_claimed);
-            for (side, finalizable) in [(Side::Echoed, tally.by_votes), (Side::Accepted, tally.get_lengths())] {
-                lengths[side as usize] = combine_lanes(&lengths[side as usize], &finalizable, u32::max);
+            for (phase, finalizable) in
+                [(VotePhase::Echoed, tally.by_votes), (VotePhase::Accepted, tally.get_lengths())]
+            {
+                lengths[phase as usize] = combine_lanes(&lengths[phase as usize], &finalizable, u32::max);
             }
         }
         lengths
@@ -361,12 +364,12 @@ impl Committee {
     fn compute_ceilings(&self, replica: &Replica) -> Ceilings {
         let batch_count = replica.count_batches(self.valley);
         if self.is_eager {
-            return Side::ALL.map(|_| vec![[u32::MAX; LANE_COUNT]; batch_count]);
+            return VotePhase::ALL.map(|_| vec![[u32::MAX; LANE_COUNT]; batch_count]);
         }
         let mut ceilings = Ceilings::default();
         for lengths in (0..batch_count).map(|batch| self.find_finalizable_lengths(batch, replica)) {
-            for side in [Side::Echoed, Side::Accepted] {
-                ceilings[side as usize].push(lengths[side as usize]);
+            for phase in [VotePhase::Echoed, VotePhase::Accepted] {
+                ceilings[phase as usize].push(lengths[phase as usize]);
             }
         }
         ceilings

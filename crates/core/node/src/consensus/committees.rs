@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cowbridge_fba::QuorumPolicy;
-use cowbridge_protocol::{ChargerId, Proof, Scope, Side, Statement, ValleyIndex};
+use cowbridge_protocol::{ChargerId, Proof, Scope, Statement, ValleyIndex, VotePhase};
 use cowbridge_sync::{Insertion, Salt, StatementCache, StatementPosition};
 
 use super::committee::Committee;
@@ -113,9 +113,16 @@ impl Committees {
     }
 
     /// Counts a member's claim on another branch for the prefix that it shares with the followed one.
-    pub fn raise_backing(&mut self, member: ChargerId, side: Side, log: ChargerId, length: u32, replica: &mut Replica) {
+    pub fn raise_backing(
+        &mut self,
+        member: ChargerId,
+        phase: VotePhase,
+        log: ChargerId,
+        length: u32,
+        replica: &mut Replica,
+    ) {
         let valleys = replica.get_directory().get_valleys();
-        let raise = |valley| self.committees[usize::from(valley)].raise_backing(member, side, log, length, valleys);
+        let raise = |valley| self.committees[usize::from(valley)].raise_backing(member, phase, log, length, valleys);
         if valleys.find_valley(log).is_some_and(raise) {
             replica.mark_dirty(log);
         }
@@ -134,8 +141,9 @@ impl Committees {
         self.is_validator
     }
 
-    /// Returns the scope of this node's statements that covers the valley of `committee`. Anybody can request statements,
-    /// so they cover a valley beyond the nearest only if the node's own sets name it there. It would have to apply them all.
+    /// Returns the scope of this node's statements that covers the valley of `committee`. Anybody can request
+    /// statements, so they cover a valley beyond the nearest only if the node's own sets name it there. It would have
+    /// to apply them all.
     pub fn find_own_scope(&self, committee: &Committee, replica: &Replica) -> Option<Scope> {
         if committee.get_validators().has_been_validator() {
             return Some(Scope::Primary);
@@ -199,7 +207,8 @@ impl Committees {
         }
     }
 
-    /// Requests the statements of every member, except in certified valleys. With `defers_peripheral`, non-core ones get a low priority.
+    /// Requests the statements of every member, except in certified valleys. With `defers_peripheral`, non-core ones
+    /// get a low priority.
     pub fn request_statements(&mut self, replica: &Replica, defers_non_core: bool, time: i64) {
         let mut is_requested = vec![false; replica.count_logs() as usize];
         let mut primary_counters = vec![None; replica.count_logs() as usize];

@@ -6,33 +6,33 @@
 
 use std::collections::HashSet;
 
-use cowbridge_protocol::{ChargerId, Claim, Hash, Side};
+use cowbridge_protocol::{ChargerId, Claim, Hash, VotePhase};
 
-use super::Round;
+use super::ConsensusContext;
 use super::fork::{BackedBranches, Branch, Fork, Trace, splice_branch, trace_claim};
 use crate::replica::BallotEditor;
 
-impl Round<'_> {
+impl ConsensusContext<'_> {
     /// Updates `fork.own_claims` and returns their branches. Releases a claim that conflicts with the accepted prefix.
     pub(super) fn trace_detached_claims(
         &mut self,
         id: ChargerId,
         fork: &mut Fork,
         used_heads: &mut HashSet<Hash>,
-    ) -> Vec<(Side, Branch)> {
+    ) -> Vec<(VotePhase, Branch)> {
         let (old_claims, mut branches) = (std::mem::take(&mut fork.own_claims), Vec::new());
         let old_lengths = std::mem::take(&mut fork.own_common_lengths);
-        for side in Side::TENTATIVE {
-            let Some(claim) = self.recognize_claim(id, side, fork) else { continue };
+        for phase in VotePhase::TENTATIVE {
+            let Some(claim) = self.recognize_claim(id, phase, fork) else { continue };
             match trace_claim(self.replica, id, fork, claim, used_heads) {
                 Trace::Complete(branch) if branch.common_length >= self.replica.get_log(id).get_accepted() => {
-                    fork.own_claims[side as usize] = Some(claim);
-                    fork.own_common_lengths[side as usize] = branch.common_length;
-                    branches.push((side, branch));
+                    fork.own_claims[phase as usize] = Some(claim);
+                    fork.own_common_lengths[phase as usize] = branch.common_length;
+                    branches.push((phase, branch));
                 }
                 // A hash that the archive has lost looks like a conflict too.
                 Trace::Complete(_) | Trace::Dead if !self.replica.has_damage() => {
-                    BallotEditor::new(self.replica, id).release_claim(side);
+                    BallotEditor::new(self.replica, id).release_claim(phase);
                     self.mark_detached_claim_changed(id);
                 }
                 _ => {}
@@ -49,38 +49,39 @@ impl Round<'_> {
         self.replica.mark_dirty(id);
     }
 
-    fn recognize_claim(&self, id: ChargerId, side: Side, fork: &Fork) -> Option<Claim> {
+    fn recognize_claim(&self, id: ChargerId, phase: VotePhase, fork: &Fork) -> Option<Claim> {
         let log = self.replica.get_log(id);
-        let expected = log.get_detached_claim(side).filter(|_| !log.is_detached(Side::Accepted))?;
-        let length = log.get_ballot().get_length(side);
+        let expected = log.get_detached_claim(phase).filter(|_| !log.is_detached(VotePhase::Accepted))?;
+        let length = log.get_ballot().get_length(phase);
         let mut hashes = fork.segments.iter().filter_map(|segment| segment.get_hash(length));
         hashes.find(|hash| self.identity.compute_fingerprint(hash) == expected).map(|&hash| Claim { length, hash })
     }
 
-    /// Extends the claim of a releasable `side` along `branch`, which leaves the followed one. Returns whether it grew.
+    /// Extends the claim of a releasable `phase` along `branch`, which leaves the followed one. Returns whether it
+    /// grew.
     pub(super) fn back_branch(
         &mut self,
         id: ChargerId,
-        side: Side,
+        phase: VotePhase,
         fork: &Fork,
         branch: &Branch,
         backed: &BackedBranches,
     ) -> bool {
         let (log, valley) = (self.replica.get_log(id), self.replica.get_directory().get_valleys().find_valley(id));
-        let old_length = log.get_ballot().get_length(side);
-        let extends_claim = match self.replica.get_voter().and_then(|voter| backed.get(&(voter, side))) {
+        let old_length = log.get_ballot().get_length(phase);
+        let extends_claim = match self.replica.get_voter().and_then(|voter| backed.get(&(voter, phase))) {
             Some(old_branch) => old_branch.count_common_entries(branch) == old_length,
-            None => log.can_claim(side) && old_length <= branch.common_length,
+            None => log.can_claim(phase) && old_length <= branch.common_length,
         };
         if !extends_claim
             || log.get_accounts().is_none()
             || branch.common_length < log.get_accepted()
-            || !valley.is_some_and(|valley| self.uses_side(side, valley))
+            || !valley.is_some_and(|valley| self.uses_phase(phase, valley))
         {
             return false;
         }
-        let (mut length, floor) = (self.tally_branch(id, side, branch, backed), old_length.max(branch.common_length));
-        if length > floor && side == Side::Ratified {
+        let (mut length, floor) = (self.tally_branch(id, phase, branch, backed), old_length.max(branch.common_length));
+        if length > floor && phase == VotePhase::Ratified {
             length = length.min(self.find_ratification_limit(id, fork, branch));
         }
         if length > floor {
@@ -88,7 +89,7 @@ impl Round<'_> {
             length = self.replay_branch(id, branch, &chain, length, |_| ()).get_length();
         }
         let Some(hash) = branch.get_own_hash(length).filter(|_| length > floor) else { return false };
-        BallotEditor::new(self.replica, id).back_other_branch(side, length, self.identity.compute_fingerprint(hash));
+        BallotEditor::new(self.replica, id).back_other_branch(phase, length, self.identity.compute_fingerprint(hash));
         true
     }
 }

@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    Attestation, ChargerId, Claim, Evidence, MAX_PROOF_BYTES, Path, Proof, Segment, Side, Statement, VerifyError,
+    Attestation, ChargerId, Claim, Evidence, MAX_PROOF_BYTES, Path, Proof, Segment, Statement, VerifyError, VotePhase,
 };
 
-use super::Round;
+use super::ConsensusContext;
 use super::fork::{Branch, ForeignClaim, Fork, Trace, splice_branch};
 use crate::Replica;
 
-/// A statement, and the side and the branch of its claim. An accept stands for the echo that it implies.
-type Witness<'a> = (&'a Arc<Statement>, Side, &'a Branch);
+/// A statement, and the phase and the branch of its claim. An accept stands for the echo that it implies.
+type Witness<'a> = (&'a Arc<Statement>, VotePhase, &'a Branch);
 
 struct Conflict {
     /// Of the shorter and the longer claim.
@@ -24,7 +24,7 @@ struct Conflict {
     blocks: Vec<Segment>,
 }
 
-impl Round<'_> {
+impl ConsensusContext<'_> {
     /// Compares each member's claims off the followed branch with each other and with what it backed on that branch.
     pub(super) fn find_double_votes(
         &mut self,
@@ -38,26 +38,27 @@ impl Round<'_> {
             _ => None,
         };
         let mut conflicts = Vec::new();
-        for ForeignClaim { statement, side, claim } in claims {
+        for ForeignClaim { statement, phase, claim } in claims {
             let Some(branch) = get_branch(claim) else { continue };
             if let Some((old_claim, old_statement)) =
-                fork.witnesses.insert((statement.signer, *side), (*claim, statement.clone()))
+                fork.witnesses.insert((statement.signer, *phase), (*claim, statement.clone()))
                 && let Some(old_branch) = get_branch(&old_claim)
             {
-                let witnesses = [(&old_statement, *side, old_branch), (statement, *side, branch)];
-                conflicts.extend(self.build_conflict(id, *side, witnesses));
+                let witnesses = [(&old_statement, *phase, old_branch), (statement, *phase, branch)];
+                conflicts.extend(self.build_conflict(id, *phase, witnesses));
             }
         }
         let committee = self.consensus.committees.find_committee(id, self.replica);
         let valleys = self.replica.get_directory().get_valleys();
-        for (&(member, side), (claim, statement)) in &fork.witnesses {
+        for (&(member, phase), (claim, statement)) in &fork.witnesses {
             let Some((branch, committee)) = get_branch(claim).zip(committee) else { continue };
-            for witness_side in [side].into_iter().chain((side == Side::Echoed).then_some(Side::Accepted)) {
-                let witnesses = committee.list_witnesses(member, witness_side, id, valleys);
-                for witness in witnesses.filter(|witness| witness_side == side || witness.implies_echo(id)) {
-                    let followed = Branch::from_followed_prefix(witness.get_length(id, witness_side));
-                    let witnesses = [(witness, witness_side, &followed), (statement, side, branch)];
-                    conflicts.extend(self.build_conflict(id, side, witnesses));
+            for witness_phase in [phase].into_iter().chain((phase == VotePhase::Echoed).then_some(VotePhase::Accepted))
+            {
+                let witnesses = committee.list_witnesses(member, witness_phase, id, valleys);
+                for witness in witnesses.filter(|witness| witness_phase == phase || witness.implies_echo(id)) {
+                    let followed = Branch::from_followed_prefix(witness.get_length(id, witness_phase));
+                    let witnesses = [(witness, witness_phase, &followed), (statement, phase, branch)];
+                    conflicts.extend(self.build_conflict(id, phase, witnesses));
                 }
             }
         }
@@ -77,14 +78,14 @@ impl Round<'_> {
         Ok(())
     }
 
-    fn build_conflict(&self, id: ChargerId, side: Side, mut witnesses: [Witness; 2]) -> Option<Conflict> {
+    fn build_conflict(&self, id: ChargerId, phase: VotePhase, mut witnesses: [Witness; 2]) -> Option<Conflict> {
         witnesses.sort_by_key(|(.., branch)| branch.length);
         let [(statement, _, shorter), (.., longer)] = witnesses;
         if self.evidence.is_convicted(statement.signer) || shorter.count_common_entries(longer) == shorter.length {
             return None;
         }
-        let attest = |(statement, witness_side, _): Witness| match self.attest_claim(statement, id, witness_side)? {
-            Attestation::Statement { statement, log, opening, .. } if witness_side != side => {
+        let attest = |(statement, witness_phase, _): Witness| match self.attest_claim(statement, id, witness_phase)? {
+            Attestation::Statement { statement, log, opening, .. } if witness_phase != phase => {
                 Some(Box::new(Attestation::ImpliedEcho { statement, log, opening }))
             }
             attestation => Some(Box::new(attestation)),
@@ -97,19 +98,19 @@ impl Round<'_> {
     }
 
     /// A claim that is not a single must lie on the followed branch.
-    fn attest_claim(&self, statement: &Statement, log: ChargerId, side: Side) -> Option<Attestation> {
+    fn attest_claim(&self, statement: &Statement, log: ChargerId, phase: VotePhase) -> Option<Attestation> {
         let bytes = statement.as_bytes().to_vec();
         if statement.find_single(log).is_some() {
-            return Some(Attestation::Statement { statement: bytes, log, side, opening: Vec::new() });
+            return Some(Attestation::Statement { statement: bytes, log, phase, opening: Vec::new() });
         }
         let (section, _) = statement.find_section(log)?;
-        let binding_side = section.find_binding_side(side);
-        let opening = self.replica.collect_hashes(section.list_digested(binding_side))?;
-        if binding_side == side {
-            return Some(Attestation::Statement { statement: bytes, log, side, opening });
+        let binding_phase = section.find_binding_phase(phase);
+        let opening = self.replica.collect_hashes(section.list_digested(binding_phase))?;
+        if binding_phase == phase {
+            return Some(Attestation::Statement { statement: bytes, log, phase, opening });
         }
-        let echoed = Branch::from_followed_prefix(statement.get_length(log, binding_side));
-        let path = build_path(self.replica, log, &echoed, statement.get_length(log, side))?;
+        let echoed = Branch::from_followed_prefix(statement.get_length(log, binding_phase));
+        let path = build_path(self.replica, log, &echoed, statement.get_length(log, phase))?;
         Some(Attestation::ImpliedVote { statement: bytes, log, opening, path })
     }
 }

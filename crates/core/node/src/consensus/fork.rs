@@ -10,18 +10,18 @@ use std::sync::Arc;
 use cowbridge_fba::Terms;
 use cowbridge_ledger::{Chain, LogState};
 use cowbridge_protocol::{
-    BLOCK_LENGTH, ChargerId, Claim, Claims, DecodeError, Hash, Segment, Side, Statement, ValleyIndex,
+    BLOCK_LENGTH, ChargerId, Claim, Claims, DecodeError, Hash, Segment, Statement, ValleyIndex, VotePhase,
 };
 use cowbridge_sync::{RequestedHead, trace_branch};
 
-use super::Round;
+use super::ConsensusContext;
 use crate::replica::{BallotEditor, DecodingLimit, FollowedLog, LogContent, Replayer};
 use crate::{AppliedEntry, Replica};
 
 /// A claim in a member's latest statement that is not on the followed branch, or not yet.
 pub(super) struct ForeignClaim {
     pub statement: Arc<Statement>,
-    pub side: Side,
+    pub phase: VotePhase,
     pub claim: Claim,
 }
 
@@ -29,18 +29,18 @@ pub(super) struct ForeignClaim {
 pub(super) struct Fork {
     /// Whole blocks that are not on the followed branch.
     pub segments: Vec<Segment>,
-    /// Heads that cannot be traced back to the followed branch yet, with the side that claimed them.
-    pub requested: BTreeSet<(std::cmp::Reverse<Side>, RequestedHead)>,
+    /// Heads that cannot be traced back to the followed branch yet, with the phase that claimed them.
+    pub requested: BTreeSet<(std::cmp::Reverse<VotePhase>, RequestedHead)>,
     /// Each member's last traced claim, in case it goes on to back another branch.
-    pub witnesses: BTreeMap<(ChargerId, Side), (Claim, Arc<Statement>)>,
+    pub witnesses: BTreeMap<(ChargerId, VotePhase), (Claim, Arc<Statement>)>,
     /// The node's detached claims that `segments` hold, and that extend the accepted prefix.
     pub own_claims: Claims,
     /// What each of them shares with the followed branch.
-    pub own_common_lengths: [u32; Side::COUNT],
+    pub own_common_lengths: [u32; VotePhase::COUNT],
 }
 
-/// The branch of each claim that is off the followed one, by member and side.
-pub(super) type BackedBranches<'a> = BTreeMap<(ChargerId, Side), &'a Branch>;
+/// The branch of each claim that is off the followed one, by member and phase.
+pub(super) type BackedBranches<'a> = BTreeMap<(ChargerId, VotePhase), &'a Branch>;
 
 /// A prefix of a log: the followed branch up to `common_length`, then `segments` up to `length`.
 #[derive(Clone)]
@@ -84,7 +84,7 @@ impl Branch {
     }
 }
 
-impl Round<'_> {
+impl ConsensusContext<'_> {
     /// See [`Node::receive_branches`](crate::Node::receive_branches).
     pub fn receive_branches(&mut self, bytes: &[u8]) -> Result<usize, DecodeError> {
         let (segments, invalid_count) = self.verify_segments(bytes)?;
@@ -108,7 +108,7 @@ impl Round<'_> {
         for (single, statement) in
             self.consensus.committees.list_committees()[usize::from(valley)].list_foreign_claims()
         {
-            let claim = ForeignClaim { statement: statement.clone(), side: single.side, claim: single.claim };
+            let claim = ForeignClaim { statement: statement.clone(), phase: single.phase, claim: single.claim };
             foreign_claims.entry(single.log).or_default().push(claim);
         }
         let forked = self
@@ -143,24 +143,24 @@ impl Round<'_> {
         fork.segments.retain(|segment| used_heads.contains(&segment.get_head().value.hash));
         fork.requested.clear();
         let mut backed_branches = BTreeMap::new();
-        for ForeignClaim { statement, side, claim } in &claims {
+        for ForeignClaim { statement, phase, claim } in &claims {
             match &traces[claim] {
-                Trace::Complete(branch) => _ = backed_branches.insert((statement.signer, *side), branch),
+                Trace::Complete(branch) => _ = backed_branches.insert((statement.signer, *phase), branch),
                 &Trace::Incomplete(claim) => {
-                    _ = fork.requested.insert((std::cmp::Reverse(*side), RequestedHead { log: id, claim, floor }))
+                    _ = fork.requested.insert((std::cmp::Reverse(*phase), RequestedHead { log: id, claim, floor }))
                 }
                 Trace::Dead => {}
             }
         }
         if let Some(&Trace::Incomplete(claim)) = certified_claim.map(|claim| &traces[&claim]) {
-            fork.requested.insert((std::cmp::Reverse(Side::Accepted), RequestedHead { log: id, claim, floor }));
+            fork.requested.insert((std::cmp::Reverse(VotePhase::Accepted), RequestedHead { log: id, claim, floor }));
         }
         self.find_double_votes(id, fork, &claims, &traces);
-        for (&(member, side), branch) in &backed_branches {
-            self.consensus.committees.raise_backing(member, side, id, branch.common_length, self.replica);
+        for (&(member, phase), branch) in &backed_branches {
+            self.consensus.committees.raise_backing(member, phase, id, branch.common_length, self.replica);
         }
         if let Some(voter) = self.replica.get_voter() {
-            backed_branches.extend(own_branches.iter().map(|(side, branch)| ((voter, *side), branch)));
+            backed_branches.extend(own_branches.iter().map(|(phase, branch)| ((voter, *phase), branch)));
         }
         for trace in traces.values() {
             if let Trace::Complete(branch) = trace
@@ -192,17 +192,19 @@ impl Round<'_> {
         if certified_claim.is_some_and(|claim| branch.get_own_hash(claim.length) == Some(&claim.hash)) {
             return self.switch_to_certified_branch(id, fork, branch);
         }
-        if let Some(expected) = log.get_detached_claim(Side::Accepted) {
+        if let Some(expected) = log.get_detached_claim(VotePhase::Accepted) {
             let hash = branch
                 .get_own_hash(log.get_ballot().get_accepted())
                 .filter(|_| common_length < log.get_ballot().get_accepted());
             return hash.is_some_and(|hash| self.identity.compute_fingerprint(hash) == expected)
                 && self.switch_branch(id, fork, branch, None);
         }
-        let length = self.tally_branch(id, Side::Accepted, branch, backed);
+        let length = self.tally_branch(id, VotePhase::Accepted, branch, backed);
         (log.get_ballot().can_switch_branch(common_length, length)
             && self.switch_branch(id, fork, branch, Some(length)))
-            || [Side::Voted, Side::Ratified].into_iter().any(|side| self.back_branch(id, side, fork, branch, backed))
+            || [VotePhase::Voted, VotePhase::Ratified]
+                .into_iter()
+                .any(|phase| self.back_branch(id, phase, fork, branch, backed))
     }
 
     /// The ballot keeps its claims on the branch that the node leaves.
@@ -216,30 +218,36 @@ impl Round<'_> {
             );
             return false;
         }
-        let sides = Side::TENTATIVE.into_iter().filter(|&side| log.get_length(side) > branch.common_length);
-        let fingerprints = sides.map(|side| {
-            Some((side, self.identity.compute_fingerprint(&self.replica.get_hash(id, log.get_length(side))?)))
+        let phases = VotePhase::TENTATIVE.into_iter().filter(|&phase| log.get_length(phase) > branch.common_length);
+        let fingerprints = phases.map(|phase| {
+            Some((phase, self.identity.compute_fingerprint(&self.replica.get_hash(id, log.get_length(phase))?)))
         });
         let Some(fingerprints) = fingerprints.collect::<Option<Vec<_>>>() else { return false };
         BallotEditor::new(self.replica, id).detach_claims(fingerprints);
         self.switch_branch(id, fork, branch, None)
     }
 
-    /// Returns how much of `branch` the node may back on `side`.
-    pub(super) fn tally_branch(&self, id: ChargerId, side: Side, branch: &Branch, backed: &BackedBranches) -> u32 {
+    /// Returns how much of `branch` the node may back on `phase`.
+    pub(super) fn tally_branch(
+        &self,
+        id: ChargerId,
+        phase: VotePhase,
+        branch: &Branch,
+        backed: &BackedBranches,
+    ) -> u32 {
         let Some(committee) = self.consensus.committees.find_committee(id, self.replica) else { return 0 };
         let (log, valleys) = (self.replica.get_log(id), self.replica.get_directory().get_valleys());
-        let get_length = |member: ChargerId, side: Side| {
+        let get_length = |member: ChargerId, phase: VotePhase| {
             let followed = match Some(member) == self.replica.get_voter() {
-                true => log.get_length(side),
-                false => committee.get_backed_length(member, side, id, valleys),
+                true => log.get_length(phase),
+                false => committee.get_backed_length(member, phase, id, valleys),
             };
-            let foreign = backed.get(&(member, side)).map_or(0, |other| other.count_common_entries(branch));
+            let foreign = backed.get(&(member, phase)).map_or(0, |other| other.count_common_entries(branch));
             [followed.min(branch.common_length).max(foreign)]
         };
         let terms = [self.get_common_terms(id, branch)];
         let [length] =
-            committee.get_succession().find_justified_lengths(side, &terms, &[log.get_confirmed()], get_length);
+            committee.get_succession().find_justified_lengths(phase, &terms, &[log.get_confirmed()], get_length);
         // A node that checks nothing accepts only what is final without its accept.
         match log.get_accounts() {
             Some(_) => length,

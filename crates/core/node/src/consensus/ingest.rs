@@ -9,13 +9,13 @@ use cowbridge_protocol::{
 };
 use cowbridge_sync::{Insertion, verify_statements};
 
-use super::Round;
+use super::ConsensusContext;
 use crate::evidence::EvidenceChecker;
 
 /// A new segment is merged with its log's tip, which takes about 2 kB.
 const PREFETCHED_TIP_COUNT: usize = 16;
 
-impl Round<'_> {
+impl ConsensusContext<'_> {
     pub fn receive_statement(&mut self, bytes: &[u8], time: i64) -> Result<(), VerifyError> {
         let statement = Statement::verify(self.replica.get_directory(), bytes)?;
         self.insert_verified_statement(&statement, time);
@@ -98,14 +98,15 @@ impl Round<'_> {
         self.evidence.convict(charger, evidence, self.replica, self.store);
     }
 
-    /// Forgets what members have backed of the entries that log `id` has dropped, and attaches those after its new start.
+    /// Forgets what members have backed of the entries that log `id` has dropped, and attaches those after its new
+    /// start.
     pub fn continue_restarted_log(&mut self, id: ChargerId) {
         self.consensus.committees.truncate_backing(id, 0, self.replica);
         self.attach_blocks(id);
     }
 
-    /// Inserts the detached segments and out-of-order blocks of a log that its tip has reached. One that conflicts with the tip yields a
-    /// proof.
+    /// Inserts the detached segments and out-of-order blocks of a log that its tip has reached. One that conflicts with
+    /// the tip yields a proof.
     pub fn attach_blocks(&mut self, id: ChargerId) {
         while let Some(block) =
             self.store.take_reached_segment(id, self.replica).or_else(|| self.replica.take_reached_block(id))

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use cowbridge_ledger::{LogState, Rejection};
-use cowbridge_protocol::{ChargerId, Claim, Claims, Side};
+use cowbridge_protocol::{ChargerId, Claim, Claims, VotePhase};
 
 use super::Consensus;
 use super::fork::{Fork, Trace, splice_branch, trace_claim};
@@ -23,7 +23,9 @@ pub struct LastClaims {
 impl LastClaims {
     /// Lists the claims that bound what can become final. A vote does not: it follows the echoes of others.
     pub fn list_bounds(&self) -> impl Iterator<Item = Claim> {
-        [Side::Echoed, Side::Ratified, Side::Accepted].into_iter().filter_map(|side| self.claims[side as usize])
+        [VotePhase::Echoed, VotePhase::Ratified, VotePhase::Accepted]
+            .into_iter()
+            .filter_map(|phase| self.claims[phase as usize])
     }
 }
 
@@ -39,8 +41,8 @@ impl Consensus {
             }
             // A claim under a digest has no hash of its own. Within the final prefix it needs none.
             let final_claim = replica.get_final_claim(log)?;
-            let is_final = Side::ALL.iter().all(|&side| statement.get_length(log, side) <= final_claim.length);
-            let claims = Side::ALL.map(|side| (side == Side::Accepted).then_some(final_claim));
+            let is_final = VotePhase::ALL.iter().all(|&phase| statement.get_length(log, phase) <= final_claim.length);
+            let claims = VotePhase::ALL.map(|phase| (phase == VotePhase::Accepted).then_some(final_claim));
             is_final.then_some((statement.signer, LastClaims { claims, is_sealed }))
         })
     }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Claim, Section, Side, Statement, ValleyIndex, Valleys, prefetch_slice};
+use cowbridge_protocol::{ChargerId, Claim, Section, Statement, ValleyIndex, Valleys, VotePhase, prefetch_slice};
 
 use super::verification::{DigestCheck, Verification};
 use super::witnesses::Witnesses;
@@ -21,7 +21,7 @@ const LARGE_STATEMENT_BYTES: usize = 32 * 1_024;
 #[derive(Clone, Copy)]
 pub(crate) struct SingleClaim {
     pub log: ChargerId,
-    pub side: Side,
+    pub phase: VotePhase,
     pub claim: Claim,
 }
 
@@ -30,16 +30,16 @@ struct Pending {
     statement: Arc<Statement>,
     /// From the first to the last section that has a log of the valley.
     sections: Range<u16>,
-    /// Per side, whether a digest may still raise the backing.
-    is_open: [bool; Side::COUNT],
+    /// Per phase, whether a digest may still raise the backing.
+    is_open: [bool; VotePhase::COUNT],
     exceptions: Option<Box<Exceptions>>,
 }
 
 /// What a statement has only while logs are forked, stopped or flooding.
 #[derive(Default)]
 struct Exceptions {
-    /// Per side, bit `index % 64` is set if the digest of that section does not match the replica.
-    mismatch_masks: [u64; Side::COUNT],
+    /// Per phase, bit `index % 64` is set if the digest of that section does not match the replica.
+    mismatch_masks: [u64; VotePhase::COUNT],
     singles: Vec<SingleClaim>,
 }
 
@@ -47,11 +47,12 @@ impl Pending {
     fn new(statement: Arc<Statement>, sections: Range<u16>, valleys: &Valleys, valley: ValleyIndex) -> Self {
         let singles = sections.clone().flat_map(|index| statement.get_section(index.into()).list_singles());
         let singles = singles.filter(|single| valleys.find_valley(single.log) == Some(valley)).flat_map(|single| {
-            let find_claim = |side| Some(SingleClaim { log: single.log, side, claim: single.claims[side as usize]? });
-            Side::ALL.into_iter().filter_map(find_claim)
+            let find_claim =
+                |phase| Some(SingleClaim { log: single.log, phase, claim: single.claims[phase as usize]? });
+            VotePhase::ALL.into_iter().filter_map(find_claim)
         });
-        let is_open =
-            Side::ALL.map(|side| sections.clone().any(|index| statement.get_section(index.into()).has_side(side)));
+        let is_open = VotePhase::ALL
+            .map(|phase| sections.clone().any(|index| statement.get_section(index.into()).has_phase(phase)));
         let singles = Vec::from_iter(singles);
         let exceptions = (!singles.is_empty()).then(|| Box::new(Exceptions { singles, ..Exceptions::default() }));
         Self { statement, sections, is_open, exceptions }
@@ -94,14 +95,14 @@ impl Member {
         prefetch_slice(&self.pending);
     }
 
-    pub fn has_open_digest(&self, side: Side) -> bool {
-        self.pending.iter().any(|pending| pending.is_open[side as usize])
+    pub fn has_open_digest(&self, phase: VotePhase) -> bool {
+        self.pending.iter().any(|pending| pending.is_open[phase as usize])
     }
 
-    /// Gives up on the digests of `side` in all but the newest `kept_count` pending statements.
-    pub fn close_digests(&mut self, side: Side, kept_count: usize) {
-        let open = self.pending.iter_mut().filter(|pending| pending.is_open[side as usize]);
-        open.skip(kept_count).for_each(|pending| pending.is_open[side as usize] = false);
+    /// Gives up on the digests of `phase` in all but the newest `kept_count` pending statements.
+    pub fn close_digests(&mut self, phase: VotePhase, kept_count: usize) {
+        let open = self.pending.iter_mut().filter(|pending| pending.is_open[phase as usize]);
+        open.skip(kept_count).for_each(|pending| pending.is_open[phase as usize] = false);
     }
 
     pub fn add_statement(
@@ -140,33 +141,34 @@ impl Member {
         latest.flat_map(|pending| pending.list_singles().iter().map(|&single| (single, &pending.statement)))
     }
 
-    /// Verifies the newest digests of `side` that are needed and that the replica allows. Returns whether one matched.
-    pub fn verify_digests(&mut self, side: Side, member_index: usize, verification: &mut Verification) -> bool {
+    /// Verifies the newest digests of `phase` that are needed and that the replica allows. Returns whether one matched.
+    pub fn verify_digests(&mut self, phase: VotePhase, member_index: usize, verification: &mut Verification) -> bool {
         let (mut has_grown, mut is_superseded) = (false, false);
-        for pending in self.pending.iter_mut().filter(|pending| pending.is_open[side as usize]) {
+        for pending in self.pending.iter_mut().filter(|pending| pending.is_open[phase as usize]) {
             let Pending { statement, sections, is_open, exceptions } = pending;
-            is_open[side as usize] = false;
+            is_open[phase as usize] = false;
             if is_superseded {
                 continue;
             }
-            let mut mismatch_mask = exceptions.as_ref().map_or(0, |held| held.mismatch_masks[side as usize]);
+            let mut mismatch_mask = exceptions.as_ref().map_or(0, |held| held.mismatch_masks[phase as usize]);
             for index in sections.clone().filter(move |index| mismatch_mask >> (index % 64) & 1 == 0) {
                 let keep_witness = |verification: &Verification, batch, omitted_lengths| {
                     if !self.is_non_core {
-                        self.witnesses.keep_digest((statement, index), side, batch, omitted_lengths, verification);
+                        self.witnesses.keep_digest((statement, index), phase, batch, omitted_lengths, verification);
                     }
                 };
-                match verification.check_digest(statement.get_section(index.into()), side, member_index, keep_witness) {
+                match verification.check_digest(statement.get_section(index.into()), phase, member_index, keep_witness)
+                {
                     DigestCheck::Obsolete => {}
-                    DigestCheck::Deferred => is_open[side as usize] = true,
+                    DigestCheck::Deferred => is_open[phase as usize] = true,
                     DigestCheck::Mismatch => mismatch_mask |= 1 << (index % 64),
                     DigestCheck::Match => has_grown = true,
                 }
             }
             if mismatch_mask != 0 {
-                exceptions.get_or_insert_default().mismatch_masks[side as usize] = mismatch_mask;
+                exceptions.get_or_insert_default().mismatch_masks[phase as usize] = mismatch_mask;
             }
-            is_superseded = has_grown && !is_open[side as usize] && mismatch_mask == 0;
+            is_superseded = has_grown && !is_open[phase as usize] && mismatch_mask == 0;
         }
         has_grown
     }
@@ -179,7 +181,7 @@ impl Member {
         for Pending { statement, exceptions, .. } in &mut pending {
             let Some(Exceptions { singles, .. }) = exceptions.as_deref_mut() else { continue };
             let is_latest = self.get_latest().is_some_and(|latest| Arc::ptr_eq(latest, statement));
-            singles.retain(|&single @ SingleClaim { log: id, side, claim }| {
+            singles.retain(|&single @ SingleClaim { log: id, phase, claim }| {
                 let log = replica.get_log(id);
                 if claim.length <= log.get_entries().get_archived().final_length {
                     return false;
@@ -188,7 +190,7 @@ impl Member {
                     needs_tally |= is_latest;
                     return is_latest || (claim.length > log.get_held() && !log.get_ballot().is_stopped());
                 }
-                needs_tally |= verification.count_claim(side, member_index, id, claim.length);
+                needs_tally |= verification.count_claim(phase, member_index, id, claim.length);
                 self.witnesses.keep_single(single, statement, replica);
                 false
             });

@@ -3,17 +3,17 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Side, Statement, ValleyIndex, Valleys};
+use cowbridge_protocol::{ChargerId, Statement, ValleyIndex, Valleys, VotePhase};
 use foldhash::HashMap;
 
 use super::length_table::LengthTable;
 use super::member::{Member, SingleClaim};
-use super::verification::{Ceilings, Need, Verification, collect_batches};
+use super::verification::{Ceilings, Verification, VerificationPriority, collect_batches};
 use crate::Replica;
 use crate::replica::Lanes;
 
-/// The sides whose claims can finalize an entry. The others matter only to a node that publishes statements.
-const FINALIZING_SIDES: [Side; 2] = [Side::Accepted, Side::Echoed];
+/// The phases whose claims can finalize an entry. The others matter only to a node that publishes statements.
+const FINALIZING_SIDES: [VotePhase; 2] = [VotePhase::Accepted, VotePhase::Echoed];
 
 /// The lengths in both tables only grow, because a claim counts even once it is released.
 pub(super) struct Members {
@@ -78,14 +78,15 @@ impl Members {
     pub fn add_statement(&mut self, statement: &Arc<Statement>, sections: Range<u16>, valleys: &Valleys) {
         let index = self.find_index(statement.signer).expect("the signer is a member");
         self.members[index].1.add_statement(statement, sections, valleys, self.valley);
-        for side in FINALIZING_SIDES {
-            for (batch, lengths) in self.read_latest_lengths(index, side, valleys).iter().enumerate() {
-                self.claimed.raise_lanes(side, index, batch, lengths);
+        for phase in FINALIZING_SIDES {
+            for (batch, lengths) in self.read_latest_lengths(index, phase, valleys).iter().enumerate() {
+                self.claimed.raise_lanes(phase, index, batch, lengths);
             }
         }
     }
 
-    /// Reads the latest statements again, after the followed branches, the valley's logs or the node's role have changed.
+    /// Reads the latest statements again, after the followed branches, the valley's logs or the node's role have
+    /// changed.
     pub fn reopen_statements(&mut self, valleys: &Valleys) {
         for index in 0..self.members.len() {
             if let Some((statement, sections)) = self.members[index].1.take_latest() {
@@ -98,27 +99,27 @@ impl Members {
     #[inline(always)]
     pub fn get_claimed_accepts(&self, id: ChargerId, batch: usize) -> Lanes {
         let Some(index) = self.find_index(id) else { return Lanes::default() };
-        self.claimed.get_lanes(Side::Accepted, index, batch)
+        self.claimed.get_lanes(VotePhase::Accepted, index, batch)
     }
 
-    /// Returns the lengths that `id` claims on `side`, on whatever branches.
+    /// Returns the lengths that `id` claims on `phase`, on whatever branches.
     #[inline]
-    pub fn get_claimed_lengths(&self, id: ChargerId, side: Side, batch: usize, valleys: &Valleys) -> Lanes {
+    pub fn get_claimed_lengths(&self, id: ChargerId, phase: VotePhase, batch: usize, valleys: &Valleys) -> Lanes {
         match self.find_index(id) {
-            Some(index) if FINALIZING_SIDES.contains(&side) => self.claimed.get_lanes(side, index, batch),
-            Some(index) => self.read_latest_lengths(index, side, valleys)[batch],
+            Some(index) if FINALIZING_SIDES.contains(&phase) => self.claimed.get_lanes(phase, index, batch),
+            Some(index) => self.read_latest_lengths(index, phase, valleys)[batch],
             None => Lanes::default(),
         }
     }
 
-    fn read_latest_lengths(&self, index: usize, side: Side, valleys: &Valleys) -> Vec<Lanes> {
-        let claims = self.members[index].1.list_latest_sections().flat_map(|section| section.list_lengths(side));
+    fn read_latest_lengths(&self, index: usize, phase: VotePhase, valleys: &Valleys) -> Vec<Lanes> {
+        let claims = self.members[index].1.list_latest_sections().flat_map(|section| section.list_lengths(phase));
         collect_batches(claims, valleys, self.valley)
     }
 
     #[inline(always)]
-    pub fn find_verified_lengths(&self, id: ChargerId, side: Side, batch: usize) -> Option<Lanes> {
-        Some(self.verified.get_lanes(side, self.find_index(id)?, batch))
+    pub fn find_verified_lengths(&self, id: ChargerId, phase: VotePhase, batch: usize) -> Option<Lanes> {
+        Some(self.verified.get_lanes(phase, self.find_index(id)?, batch))
     }
 
     /// Returns the singles in latest statements that are not on the followed branches, or not yet.
@@ -127,8 +128,8 @@ impl Members {
     }
 
     /// Returns whether the verified length grew.
-    pub fn raise_backing(&mut self, id: ChargerId, side: Side, log_index: usize, length: u32) -> bool {
-        self.find_index(id).is_some_and(|index| self.verified.raise_length(side, index, log_index, length))
+    pub fn raise_backing(&mut self, id: ChargerId, phase: VotePhase, log_index: usize, length: u32) -> bool {
+        self.find_index(id).is_some_and(|index| self.verified.raise_length(phase, index, log_index, length))
     }
 
     /// Cuts what was verified for a log back to `length`, after the followed branch has changed there.
@@ -145,19 +146,23 @@ impl Members {
         for (index, (_, member)) in self.members.iter_mut().enumerate().filter(|(_, (_, member))| member.has_pending())
         {
             // Accepts go first, because they imply echoes.
-            for side in [Side::Accepted].into_iter().chain(Side::TENTATIVE) {
+            for phase in [VotePhase::Accepted].into_iter().chain(VotePhase::TENTATIVE) {
                 // The table spares most reads of the statements themselves, which are rarely in the processor's cache.
-                let get_claims = |batch| self.claimed.get_lanes(side, index, batch);
-                let need = match side {
-                    _ if !member.has_open_digest(side) => continue,
-                    Side::Voted | Side::Ratified if verification.covers_side(side) => Need::Now,
-                    _ => verification.assess_need(side, index, get_claims),
+                let get_claims = |batch| self.claimed.get_lanes(phase, index, batch);
+                let need = match phase {
+                    _ if !member.has_open_digest(phase) => continue,
+                    VotePhase::Voted | VotePhase::Ratified if verification.covers_phase(phase) => {
+                        VerificationPriority::Now
+                    }
+                    _ => verification.assess_need(phase, index, get_claims),
                 };
                 match need {
-                    Need::Now => needs_tally |= member.verify_digests(side, index, &mut verification),
-                    Need::Later if verification.holds_entries(get_claims) => member.close_digests(side, 1),
-                    Need::Later => {}
-                    Need::Never => member.close_digests(side, 0),
+                    VerificationPriority::Now => needs_tally |= member.verify_digests(phase, index, &mut verification),
+                    VerificationPriority::Later if verification.holds_entries(get_claims) => {
+                        member.close_digests(phase, 1)
+                    }
+                    VerificationPriority::Later => {}
+                    VerificationPriority::Never => member.close_digests(phase, 0),
                 }
             }
             needs_tally |= member.verify_singles(index, &mut verification);

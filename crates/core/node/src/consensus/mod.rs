@@ -24,7 +24,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use cowbridge_fba::{QuorumPolicy, Succession};
-use cowbridge_protocol::{ChargerId, Scope, Segment, Side, ValleyIndex};
+use cowbridge_protocol::{ChargerId, Scope, Segment, ValleyIndex, VotePhase};
 use cowbridge_storage::StorageError;
 use cowbridge_sync::{RequestedHead, Salt, StatementCache, StatementPosition};
 
@@ -54,7 +54,7 @@ pub(crate) struct Consensus {
 }
 
 /// Borrows the parts that one input or one run of the voting rules can change.
-pub(crate) struct Round<'a> {
+pub(crate) struct ConsensusContext<'a> {
     pub identity: &'a Identity,
     pub replica: &'a mut Replica,
     pub store: &'a mut Store,
@@ -112,7 +112,7 @@ impl Consensus {
         let mut heads = Vec::from_iter(self.forks.values().flat_map(|fork| &fork.requested).copied());
         let rotation = salt.select_index(heads.len());
         heads.rotate_left(rotation);
-        heads.sort_by_key(|&(side, _): &(Reverse<Side>, _)| side);
+        heads.sort_by_key(|&(phase, _): &(Reverse<VotePhase>, _)| phase);
         heads.into_iter().map(|(_, head)| head)
     }
 
@@ -172,6 +172,6 @@ impl Consensus {
                 .find_committee(id, replica)
                 .into_iter()
                 .flat_map(|committee| committee.list_latest())
-                .all(|statement| Side::ALL.iter().all(|&side| statement.get_length(id, side) <= log.get_held()))
+                .all(|statement| VotePhase::ALL.iter().all(|&phase| statement.get_length(id, phase) <= log.get_held()))
     }
 }

@@ -55,8 +55,7 @@ impl PlanStatus {
                 )
             });
         let has_earlier_open_plan = succession.list_plans().iter().any(|other| other.is_open && other.plan < plan);
-        let is_unswitched =
-            |&log: &ChargerId| evidence.is_in_good_standing(log, replica) && replica.get_final_plan(log) < plan;
+        let is_unswitched = |&log: &ChargerId| evidence.is_active(log, replica) && replica.get_final_plan(log) < plan;
         Self {
             valley: valley.name.clone(),
             plan,

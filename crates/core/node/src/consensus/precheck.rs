@@ -1,9 +1,9 @@
 //! Does in short steps what the next commit would otherwise do all at once, for a caller that shares the node behind a
 //! lock. Nothing here casts a vote or writes.
 
-use cowbridge_protocol::{ChargerId, Side, Valley, ValleyIndex};
+use cowbridge_protocol::{ChargerId, Valley, ValleyIndex, VotePhase};
 
-use super::Round;
+use super::ConsensusContext;
 use super::agreement::Batch;
 use crate::replica::{LANE_COUNT, LinkPredictor, Log};
 
@@ -19,7 +19,7 @@ fn get_prefix_length(log: &Log) -> u32 {
     log.get_content().get_prefix().get_length()
 }
 
-impl Round<'_> {
+impl ConsensusContext<'_> {
     /// See [`Node::verify_received_statements`](crate::Node::verify_received_statements).
     pub fn verify_received_statements(&mut self, next_committee: &mut usize) -> bool {
         let committee_count = self.consensus.committees.list_committees().len();
@@ -32,8 +32,8 @@ impl Round<'_> {
         *next_committee < committee_count
     }
 
-    /// Checks entries of `valley` that came without their authorizations, and that the commit is going to accept. Returns
-    /// whether it has checked them all.
+    /// Checks entries of `valley` that came without their authorizations, and that the commit is going to accept.
+    /// Returns whether it has checked them all.
     fn check_acceptable_entries(&mut self, valley: ValleyIndex) -> bool {
         let Valley { name, logs } = self.replica.get_directory().get_valleys().get_valley(valley).clone();
         if !self.replica.is_dirty(valley) || self.store.has_lost_closure(&name, self.replica) {
@@ -45,7 +45,7 @@ impl Round<'_> {
                 continue;
             }
             let batch = Batch { valley, index, logs };
-            let mut lengths = self.find_justified_lengths(Side::Accepted, &batch);
+            let mut lengths = self.find_justified_lengths(VotePhase::Accepted, &batch);
             if logs.iter().any(|&id| self.replica.get_log(id).get_accounts().is_none()) {
                 lengths = self.limit_to_confirmed_lengths(&batch, &lengths);
             }
@@ -67,7 +67,7 @@ impl Round<'_> {
         let log = self.replica.get_log(id);
         // For these the trusted length is known only after a comparison with the guard.
         let needs_guard =
-            Side::ALL.into_iter().any(|side| log.is_detached(side)) || Some(id) == self.replica.get_own_log();
+            VotePhase::ALL.into_iter().any(|phase| log.is_detached(phase)) || Some(id) == self.replica.get_own_log();
         let old_length = get_prefix_length(log);
         match log.get_accounts() {
             _ if needs_guard => {}
@@ -95,8 +95,8 @@ impl Round<'_> {
         self.replica.has_log(*next_log)
     }
 
-    /// Returns the logs from `first_log` on that may have entries to check, until their authorized ones fill a step, and
-    /// the log to continue with.
+    /// Returns the logs from `first_log` on that may have entries to check, until their authorized ones fill a step,
+    /// and the log to continue with.
     fn select_unchecked_logs(&self, first_log: ChargerId) -> (Vec<ChargerId>, ChargerId) {
         let (replica, mut id, mut ids, mut entry_count) = (&*self.replica, first_log, Vec::new(), 0);
         while replica.has_log(id) && entry_count < ENTRIES_PER_STEP {

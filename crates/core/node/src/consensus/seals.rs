@@ -11,10 +11,10 @@ use std::collections::HashSet;
 
 use cowbridge_protocol::{ChargerId, Claim};
 
-use super::Round;
+use super::ConsensusContext;
 use super::fork::{Branch, Fork, Trace, trace_claim};
 
-impl Round<'_> {
+impl ConsensusContext<'_> {
     pub(super) fn find_followed_ratification_limit(&self, id: ChargerId) -> u32 {
         let branch = Branch::from_followed_prefix(self.replica.get_held_length(id));
         self.find_ratification_limit(id, self.consensus.forks.get(&id).unwrap_or(&Fork::default()), &branch)

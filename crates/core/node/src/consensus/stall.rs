@@ -5,11 +5,11 @@
 //! only for the slices of oversized sets. It follows them until the core alone has caught up. Ignoring a member can
 //! only hide a quorum, so a wrong clock or a lost checkpoint costs time or bytes, and never safety.
 
-use cowbridge_protocol::{ChargerId, Side};
+use cowbridge_protocol::{ChargerId, VotePhase};
 use cowbridge_storage::{Disk, StorageError, load_migrated, save_value};
 use serde::{Deserialize, Serialize};
 
-use super::{Committee, Round};
+use super::{Committee, ConsensusContext};
 use crate::NodeError;
 use crate::replica::{LANE_COUNT, Lanes, Log, combine_lanes};
 
@@ -32,22 +32,22 @@ pub(super) struct StallCheckpoint {
 #[derive(Clone, Copy, Deserialize, Serialize)]
 struct Target {
     log: ChargerId,
-    side: Side,
+    phase: VotePhase,
     length: u32,
 }
 
 #[derive(Deserialize)]
 struct StallCheckpointV1 {
     /// Per group of 32 consecutive logs.
-    targets: Vec<(u32, Side, [u32; 32])>,
+    targets: Vec<(u32, VotePhase, [u32; 32])>,
     check_time: i64,
     failed_check_count: u32,
 }
 
 impl From<StallCheckpointV1> for StallCheckpoint {
     fn from(StallCheckpointV1 { targets, check_time, failed_check_count }: StallCheckpointV1) -> Self {
-        let list_targets = |(group, side, lengths)| {
-            (group * 32..).zip(lengths).map(move |(log, length)| Target { log: ChargerId(log), side, length })
+        let list_targets = |(group, phase, lengths)| {
+            (group * 32..).zip(lengths).map(move |(log, length)| Target { log: ChargerId(log), phase, length })
         };
         Self { targets: targets.into_iter().flat_map(list_targets).collect(), check_time, failed_check_count }
     }
@@ -66,7 +66,7 @@ impl StallCheckpoint {
     }
 }
 
-impl Round<'_> {
+impl ConsensusContext<'_> {
     /// Checks the targets once a day, and sets new ones when the core has reached them all.
     pub fn update_stall_checkpoint(&mut self, time: i64) -> Result<(), NodeError> {
         let old = &self.consensus.stall_checkpoint;
@@ -100,17 +100,17 @@ impl Round<'_> {
             .filter(|committee| committee.get_federation().has_non_core_members())
         {
             for (batch, logs) in valleys.get_valley(committee.get_valley()).logs.chunks(LANE_COUNT).enumerate() {
-                for side in [committee.get_federation().get_vote_side(), Side::Accepted] {
+                for phase in [committee.get_federation().get_vote_phase(), VotePhase::Accepted] {
                     let (federation, get_lengths) =
-                        (committee.get_federation(), self.read_core_lengths(committee, batch, side));
+                        (committee.get_federation(), self.read_core_lengths(committee, batch, phase));
                     let lengths = federation
                         .find_provisional_lengths(&get_lengths)
                         .into_iter()
                         .zip(federation.find_quorum_lengths(&get_lengths));
                     let missed = logs.iter().zip(lengths).filter(|&(&log, (length, core_length))| {
-                        length > core_length && self.is_awaiting_quorum(log, side)
+                        length > core_length && self.is_awaiting_quorum(log, phase)
                     });
-                    targets.extend(missed.map(|(&log, (length, _))| Target { log, side, length }));
+                    targets.extend(missed.map(|(&log, (length, _))| Target { log, phase, length }));
                 }
             }
         }
@@ -127,40 +127,40 @@ impl Round<'_> {
     }
 
     /// The votes on a stopped log may never complete a quorum.
-    fn is_awaiting_quorum(&self, log: ChargerId, side: Side) -> bool {
-        side == Side::Accepted || !self.replica.get_log(log).get_ballot().is_stopped()
+    fn is_awaiting_quorum(&self, log: ChargerId, phase: VotePhase) -> bool {
+        phase == VotePhase::Accepted || !self.replica.get_log(log).get_ballot().is_stopped()
     }
 
-    fn is_missed_by_core(&self, &Target { log, side, length }: &Target) -> bool {
+    fn is_missed_by_core(&self, &Target { log, phase, length }: &Target) -> bool {
         self.consensus.committees.find_committee(log, self.replica).is_some_and(|committee| {
             let index = committee.get_log_index(log, self.replica.get_directory().get_valleys());
             let core_lengths = committee.get_federation().find_quorum_lengths(self.read_core_lengths(
                 committee,
                 index / LANE_COUNT,
-                side,
+                phase,
             ));
-            self.is_awaiting_quorum(log, side) && length > core_lengths[index % LANE_COUNT]
+            self.is_awaiting_quorum(log, phase) && length > core_lengths[index % LANE_COUNT]
         })
     }
 
     /// Returns a function that gives what a member has backed, or 0 for a non-core one. An accept counts as a vote too.
-    fn read_core_lengths(&self, committee: &Committee, batch: usize, side: Side) -> impl Fn(ChargerId) -> Lanes {
-        let voted = self.replica.collect_lanes(committee.get_valley(), batch, |log| log.get_length(side));
+    fn read_core_lengths(&self, committee: &Committee, batch: usize, phase: VotePhase) -> impl Fn(ChargerId) -> Lanes {
+        let voted = self.replica.collect_lanes(committee.get_valley(), batch, |log| log.get_length(phase));
         let [accepted, finalized] = [Log::get_accepted, Log::get_confirmed]
             .map(|get_length| self.replica.collect_lanes(committee.get_valley(), batch, get_length));
         move |id| {
             // Claims that the own ballot has passed are not verified, so those count unverified.
-            let get_backed = |side, own_lengths: Lanes, passed_lengths: Lanes| -> Lanes {
-                let claimed = committee.get_claimed_lengths(id, side, batch, self.replica);
-                let verified = committee.get_backed_lengths(id, side, batch, &own_lengths);
+            let get_backed = |phase, own_lengths: Lanes, passed_lengths: Lanes| -> Lanes {
+                let claimed = committee.get_claimed_lengths(id, phase, batch, self.replica);
+                let verified = committee.get_backed_lengths(id, phase, batch, &own_lengths);
                 std::array::from_fn(|lane| verified[lane].max(claimed[lane].min(passed_lengths[lane])))
             };
-            match side {
+            match phase {
                 _ if committee.get_federation().is_non_core(id) => Lanes::default(),
-                Side::Accepted => get_backed(side, accepted, finalized),
+                VotePhase::Accepted => get_backed(phase, accepted, finalized),
                 _ => combine_lanes(
-                    &get_backed(side, voted, accepted),
-                    &get_backed(Side::Accepted, accepted, finalized),
+                    &get_backed(phase, voted, accepted),
+                    &get_backed(VotePhase::Accepted, accepted, finalized),
                     u32::max,
                 ),
             }

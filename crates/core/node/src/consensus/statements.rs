@@ -1,11 +1,11 @@
 //! The node's own statements.
 
 use cowbridge_protocol::{
-    Acknowledgement, ChargerId, Claim, Extensions, LogClaims, MAX_SECTION_LOG_COUNT, Scope, SectionDraft, Side,
-    Statement, StatementDraft,
+    Acknowledgement, ChargerId, Claim, Extensions, LogClaims, MAX_SECTION_LOG_COUNT, Scope, SectionDraft, Statement,
+    StatementDraft, VotePhase,
 };
 
-use super::{Committee, Round};
+use super::{Committee, ConsensusContext};
 use crate::store::StatementPermit;
 
 /// A log with this many entries echoed but not accepted is listed singly, so that a flood or an unusually busy charger
@@ -15,24 +15,24 @@ const SINGLE_VOTE_LEAD: u32 = 512;
 /// view is current.
 const MAX_STATEMENT_AGE_S: u64 = 86_400;
 
-impl Round<'_> {
+impl ConsensusContext<'_> {
     /// Returns a claim of the node that is not on the followed branch, if it can name it.
-    fn find_detached_claim(&self, id: ChargerId, side: Side) -> Option<Claim> {
+    fn find_detached_claim(&self, id: ChargerId, phase: VotePhase) -> Option<Claim> {
         let log = self.replica.get_log(id);
-        if !log.is_detached(side) || log.is_detached(Side::Accepted) {
+        if !log.is_detached(phase) || log.is_detached(VotePhase::Accepted) {
             return None;
         }
         let find_lost_echo = || {
-            let hash =
-                (side == Side::Echoed && log.get_ballot().is_stopped()).then(|| self.store.find_echo_hash(id))??;
-            Some(Claim { length: log.get_ballot().get_length(side), hash })
+            let hash = (phase == VotePhase::Echoed && log.get_ballot().is_stopped())
+                .then(|| self.store.find_echo_hash(id))??;
+            Some(Claim { length: log.get_ballot().get_length(phase), hash })
         };
-        self.consensus.forks.get(&id).and_then(|fork| fork.own_claims[side as usize]).or_else(find_lost_echo)
+        self.consensus.forks.get(&id).and_then(|fork| fork.own_claims[phase as usize]).or_else(find_lost_echo)
     }
 
     fn describe_log(&self, id: ChargerId) -> LogClaims {
-        let (log, claims) = (self.replica.get_log(id), Side::ALL.map(|side| self.find_detached_claim(id, side)));
-        let can_name = |side| log.can_claim(side) || claims[side as usize].is_some();
+        let (log, claims) = (self.replica.get_log(id), VotePhase::ALL.map(|phase| self.find_detached_claim(id, phase)));
+        let can_name = |phase| log.can_claim(phase) || claims[phase as usize].is_some();
         // Nobody needs the hash of a retired log that is final throughout, or of an abandoned one, whose last
         // claims bound nothing. A fork would be convicted or contested.
         let is_concluded = || {
@@ -46,14 +46,14 @@ impl Round<'_> {
             log: id,
             claims,
             // The flags tell the office that these claims are the last ones, so the statement must hold them.
-            is_stopped: log.get_ballot().is_stopped() && can_name(Side::Echoed),
-            is_sealed: log.get_ballot().is_sealed() && can_name(Side::Ratified),
+            is_stopped: log.get_ballot().is_stopped() && can_name(VotePhase::Echoed),
+            is_sealed: log.get_ballot().is_sealed() && can_name(VotePhase::Ratified),
             is_single: (log.get_ballot().is_stopped() && !is_concluded())
-                || log.get_length(Side::Echoed) > log.get_accepted() + SINGLE_VOTE_LEAD
+                || log.get_length(VotePhase::Echoed) > log.get_accepted() + SINGLE_VOTE_LEAD
                 // Under a digest, the vote would count for the echoed branch.
-                || claims[Side::Voted as usize].is_some()
+                || claims[VotePhase::Voted as usize].is_some()
                 // Under a digest, the accept would imply an echo.
-                || (log.is_detached(Side::Echoed) && !log.is_detached(Side::Accepted)),
+                || (log.is_detached(VotePhase::Echoed) && !log.is_detached(VotePhase::Accepted)),
         }
     }
 
@@ -62,13 +62,14 @@ impl Round<'_> {
         let mut logs = Vec::from_iter(ids.iter().map(|&id| self.describe_log(id)));
         logs.sort_by_key(|claims| claims.log);
         for logs in logs.chunks_mut(MAX_SECTION_LOG_COUNT) {
-            for side in Side::ALL {
-                let lengths = logs.iter_mut().map(|claims| (self.replica.get_log(claims.log).get_length(side), claims));
+            for phase in VotePhase::ALL {
+                let lengths =
+                    logs.iter_mut().map(|claims| (self.replica.get_log(claims.log).get_length(phase), claims));
                 let claimed = Vec::from_iter(lengths.filter(|(length, _)| *length > 0));
                 let hashes =
                     self.replica.collect_hashes(claimed.iter().map(|(length, claims)| (claims.log, *length)))?;
                 for ((length, claims), hash) in claimed.into_iter().zip(hashes) {
-                    claims.claims[side as usize] = Some(Claim { length, hash });
+                    claims.claims[phase as usize] = Some(Claim { length, hash });
                 }
             }
         }

@@ -1,18 +1,18 @@
 //! Checks the digests of one valley against the replica.
 
-use cowbridge_protocol::{ChargerId, Section, Side, Statement, ValleyIndex, Valleys};
+use cowbridge_protocol::{ChargerId, Section, Statement, ValleyIndex, Valleys, VotePhase};
 
 use super::length_table::LengthTable;
 use super::member::SingleClaim;
 use crate::Replica;
 use crate::replica::{LANE_COUNT, Lanes, Log, combine_lanes, exceeds_anywhere, keep_lengths_above};
 
-/// Per side and batch, the lengths beyond which verifying a claim cannot change what the node concludes. It is empty for a
-/// side that the node does not verify.
-pub(super) type Ceilings = [Vec<Lanes>; Side::COUNT];
+/// Per phase and batch, the lengths beyond which verifying a claim cannot change what the node concludes. It is empty
+/// for a phase that the node does not verify.
+pub(super) type Ceilings = [Vec<Lanes>; VotePhase::COUNT];
 
 /// When verifying some claims can change a conclusion.
-pub(super) enum Need {
+pub(super) enum VerificationPriority {
     Never,
     Later,
     Now,
@@ -71,21 +71,26 @@ impl<'a> Verification<'a> {
         self.replica
     }
 
-    pub fn covers_side(&self, side: Side) -> bool {
-        !self.ceilings[side as usize].is_empty()
+    pub fn covers_phase(&self, phase: VotePhase) -> bool {
+        !self.ceilings[phase as usize].is_empty()
     }
 
     /// `get_claims` takes the index of a batch.
     #[inline]
-    pub fn assess_need(&self, side: Side, member: usize, get_claims: impl Fn(usize) -> Lanes) -> Need {
-        let mut need = Need::Never;
-        for (batch, (ceilings, floors)) in self.ceilings[side as usize].iter().zip(&self.final_lengths).enumerate() {
+    pub fn assess_need(
+        &self,
+        phase: VotePhase,
+        member: usize,
+        get_claims: impl Fn(usize) -> Lanes,
+    ) -> VerificationPriority {
+        let mut need = VerificationPriority::Never;
+        for (batch, (ceilings, floors)) in self.ceilings[phase as usize].iter().zip(&self.final_lengths).enumerate() {
             let (claims, known) =
-                (get_claims(batch), combine_lanes(&self.verified.get_lanes(side, member, batch), floors, u32::max));
+                (get_claims(batch), combine_lanes(&self.verified.get_lanes(phase, member, batch), floors, u32::max));
             if exceeds_anywhere(&combine_lanes(&claims, ceilings, u32::min), &known) {
-                return Need::Now;
+                return VerificationPriority::Now;
             } else if exceeds_anywhere(&claims, &known) {
-                need = Need::Later;
+                need = VerificationPriority::Later;
             }
         }
         need
@@ -102,41 +107,42 @@ impl<'a> Verification<'a> {
     pub fn check_digest(
         &mut self,
         section: Section,
-        side: Side,
+        phase: VotePhase,
         member: usize,
         mut visit: impl FnMut(&Self, usize, Lanes),
     ) -> DigestCheck {
         let valleys = self.replica.get_directory().get_valleys();
-        let claims = collect_batches(section.list_digested(side), valleys, self.valley);
-        match self.assess_need(side, member, |batch| claims[batch]) {
-            Need::Never => return DigestCheck::Obsolete,
-            Need::Now if self.holds_entries(|batch| claims[batch]) => {}
+        let claims = collect_batches(section.list_digested(phase), valleys, self.valley);
+        match self.assess_need(phase, member, |batch| claims[batch]) {
+            VerificationPriority::Never => return DigestCheck::Obsolete,
+            VerificationPriority::Now if self.holds_entries(|batch| claims[batch]) => {}
             _ => return DigestCheck::Deferred,
         }
-        let binding_side = section.find_binding_side(side);
-        let Some(hashes) = self.replica.collect_hashes(section.list_digested(binding_side)) else {
+        let binding_phase = section.find_binding_phase(phase);
+        let Some(hashes) = self.replica.collect_hashes(section.list_digested(binding_phase)) else {
             return DigestCheck::Deferred;
         };
-        if !section.matches_digest(binding_side, &hashes) {
+        if !section.matches_digest(binding_phase, &hashes) {
             return DigestCheck::Mismatch;
         }
-        let implied_echoes = (side == Side::Accepted).then(|| self.collect_implied_echoes(section));
+        let implied_echoes = (phase == VotePhase::Accepted).then(|| self.collect_implied_echoes(section));
         // Only an accept that implies an echo stands for an earlier one, and only a verified one stands for an echo.
-        let accepts =
-            side.is_releasable().then(|| collect_batches(section.list_digested(Side::Accepted), valleys, self.valley));
+        let accepts = phase
+            .is_releasable()
+            .then(|| collect_batches(section.list_digested(VotePhase::Accepted), valleys, self.valley));
         for (batch, lengths) in claims.iter().enumerate() {
-            if self.verified.raise_lanes(side, member, batch, lengths) {
+            if self.verified.raise_lanes(phase, member, batch, lengths) {
                 let covered = match (&implied_echoes, &accepts) {
                     (Some(implied_echoes), _) => implied_echoes[batch],
                     (None, Some(accepts)) => combine_lanes(lengths, &accepts[batch], u32::max),
                     (None, None) => *lengths,
                 };
                 let floors = combine_lanes(&covered, &self.final_lengths[batch], u32::max);
-                visit(self, batch, keep_lengths_above(&self.verified.get_lanes(side, member, batch), &floors));
+                visit(self, batch, keep_lengths_above(&self.verified.get_lanes(phase, member, batch), &floors));
             }
         }
         for (batch, lengths) in implied_echoes.iter().flatten().enumerate() {
-            self.verified.raise_lanes(Side::Echoed, member, batch, lengths);
+            self.verified.raise_lanes(VotePhase::Echoed, member, batch, lengths);
         }
         DigestCheck::Match
     }
@@ -149,20 +155,20 @@ impl<'a> Verification<'a> {
     pub fn list_digested_claims(
         &self,
         statement: &Statement,
-        side: Side,
+        phase: VotePhase,
         batch: usize,
         mask: Lanes,
     ) -> impl Iterator<Item = SingleClaim> {
         let logs = &self.replica.get_directory().get_valleys().get_valley(self.valley).logs[batch * LANE_COUNT..];
         let logs = logs.iter().zip(mask).filter(|&(&log, lane)| lane > 0 && statement.find_single(log).is_none());
         logs.filter_map(move |(&log, _)| {
-            Some(SingleClaim { log, side, claim: self.replica.get_claim(log, statement.get_length(log, side))? })
+            Some(SingleClaim { log, phase, claim: self.replica.get_claim(log, statement.get_length(log, phase))? })
         })
     }
 
     /// Counts a claim that is known to lie on the followed branch of `log`. Returns whether the verified length grew.
-    pub fn count_claim(&mut self, side: Side, member: usize, log: ChargerId, length: u32) -> bool {
+    pub fn count_claim(&mut self, phase: VotePhase, member: usize, log: ChargerId, length: u32) -> bool {
         let log_index = self.replica.get_directory().get_valleys().find_log_index(self.valley, log);
-        self.verified.raise_length(side, member, log_index.expect("the log is of this valley"), length)
+        self.verified.raise_length(phase, member, log_index.expect("the log is of this valley"), length)
     }
 }

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Side, Statement};
+use cowbridge_protocol::{ChargerId, Statement, VotePhase};
 
 use super::member::SingleClaim;
 use super::verification::Verification;
 use crate::Replica;
 use crate::replica::{LANE_COUNT, Lanes, keep_lengths_above};
 
-/// The last statement verified on one side of one batch.
+/// The last statement verified on one phase of one batch.
 struct DigestWitness {
-    side: Side,
+    phase: VotePhase,
     batch: u16,
     /// The index of the verified section.
     section: u16,
@@ -21,7 +21,8 @@ struct DigestWitness {
 #[derive(Default)]
 pub(super) struct Witnesses {
     digests: Vec<DigestWitness>,
-    /// For the claims that `digests` do not cover: at most one per log and side, and one more accept that implies an echo.
+    /// For the claims that `digests` do not cover: at most one per log and phase, and one more accept that implies an
+    /// echo.
     singles: Vec<(SingleClaim, Arc<Statement>)>,
 }
 
@@ -33,13 +34,13 @@ impl Witnesses {
     /// `log` has `log_index` in its valley.
     pub fn list_statements(
         &self,
-        side: Side,
+        phase: VotePhase,
         log: ChargerId,
         log_index: usize,
     ) -> impl Iterator<Item = &Arc<Statement>> {
-        let key = (side, (log_index / LANE_COUNT) as u16);
-        let digested = self.digests.iter().find(|held| (held.side, held.batch) == key).map(|held| &held.statement);
-        let singles = self.singles.iter().filter(move |(single, _)| (single.log, single.side) == (log, side));
+        let key = (phase, (log_index / LANE_COUNT) as u16);
+        let digested = self.digests.iter().find(|held| (held.phase, held.batch) == key).map(|held| &held.statement);
+        let singles = self.singles.iter().filter(move |(single, _)| (single.log, single.phase) == (log, phase));
         digested.filter(|statement| statement.find_single(log).is_none()).into_iter().chain(singles.map(|item| &item.1))
     }
 
@@ -48,37 +49,40 @@ impl Witnesses {
     pub fn keep_digest(
         &mut self,
         (statement, section): (&Arc<Statement>, u16),
-        side: Side,
+        phase: VotePhase,
         batch: usize,
         mut omitted_lengths: Lanes,
         verification: &Verification,
     ) {
-        if side == Side::Echoed
+        if phase == VotePhase::Echoed
             && omitted_lengths != Lanes::default()
             && let Some(accept) =
-                self.digests.iter().find(|held| (held.side, held.batch) == (Side::Accepted, batch as u16))
+                self.digests.iter().find(|held| (held.phase, held.batch) == (VotePhase::Accepted, batch as u16))
         {
             let implied_echoes =
                 verification.collect_implied_echoes(accept.statement.get_section(accept.section.into()));
             omitted_lengths = keep_lengths_above(&omitted_lengths, &implied_echoes[batch]);
         }
-        let witness = DigestWitness { side, batch: batch as u16, section, statement: statement.clone() };
-        let Some(held) = self.digests.iter_mut().find(|held| (held.side, held.batch) == (side, batch as u16)) else {
+        let witness = DigestWitness { phase, batch: batch as u16, section, statement: statement.clone() };
+        let Some(held) = self.digests.iter_mut().find(|held| (held.phase, held.batch) == (phase, batch as u16)) else {
             self.digests.reserve_exact(1);
             return self.digests.push(witness);
         };
         let previous = std::mem::replace(held, witness).statement;
-        for single in verification.list_digested_claims(&previous, side, batch, omitted_lengths) {
+        for single in verification.list_digested_claims(&previous, phase, batch, omitted_lengths) {
             self.keep_single(single, &previous, verification.get_replica());
         }
     }
 
     /// `single` must lie on the followed branch.
     pub fn keep_single(&mut self, single: SingleClaim, statement: &Arc<Statement>, replica: &Replica) {
-        let SingleClaim { log, side, claim } = single;
+        let SingleClaim { log, phase, claim } = single;
         let is_same_kind =
-            |other: &Statement| side != Side::Accepted || other.implies_echo(log) == statement.implies_echo(log);
-        match self.singles.iter_mut().find(|(held, other)| (held.log, held.side) == (log, side) && is_same_kind(other))
+            |other: &Statement| phase != VotePhase::Accepted || other.implies_echo(log) == statement.implies_echo(log);
+        match self
+            .singles
+            .iter_mut()
+            .find(|(held, other)| (held.log, held.phase) == (log, phase) && is_same_kind(other))
         {
             // A stopped log repeats its last claims. Moving their witnesses on lets the older statements go.
             Some(held) if held.0.claim.length <= claim.length => *held = (single, statement.clone()),

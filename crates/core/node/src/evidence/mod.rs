@@ -194,8 +194,8 @@ impl EvidenceStore {
         }
     }
 
-    /// See [`Node::is_in_good_standing`](crate::Node::is_in_good_standing).
-    pub fn is_in_good_standing(&self, charger: ChargerId, replica: &Replica) -> bool {
+    /// See [`Node::is_active`](crate::Node::is_in_good_standing).
+    pub fn is_active(&self, charger: ChargerId, replica: &Replica) -> bool {
         let is_stopped = replica.list_logs().get(charger.to_index()).is_some_and(|log| log.get_ballot().is_stopped());
         !is_stopped && self.find_conviction(charger, replica).is_none() && !replica.get_directory().is_retired(charger)
     }

@@ -9,12 +9,12 @@ use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Evidence};
 use cowbridge_sync::{AccusationClass, EvidencePosition, LogPosition, NO_AUTHORIZATIONS, Piece, Salt, Sender, Summary};
 
-use super::Offer;
+use super::GossipView;
 
 /// Two months of an average log, in about 40 kB.
 const MAX_PREFIX_ENTRY_COUNT: u32 = 4_096;
 
-impl Offer<'_> {
+impl GossipView<'_> {
     /// Lists the evidence that a phone with the sorted `positions` lacks, smallest first.
     pub fn list_missing_evidence(
         &self,

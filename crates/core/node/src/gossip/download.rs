@@ -10,7 +10,7 @@ use cowbridge_sync::{
     StatementPosition, StatementQueue, Summary, trace_branch,
 };
 
-use super::Offer;
+use super::GossipView;
 use super::download_plan::{
     Inventory, LogOffer, ValleyOffer, plan_download, plan_idle_entries, plan_requested_entries,
 };
@@ -41,7 +41,8 @@ impl RequestedRecords {
     }
 }
 
-/// Lists, in ascending order, those of `log_count` logs in which the `phone` may differ, and those of which it requests entries.
+/// Lists, in ascending order, those of `log_count` logs in which the `phone` may differ, and those of which it requests
+/// entries.
 fn list_offered_logs(phone: &Summary, log_count: u32) -> Vec<ChargerId> {
     let Some(listing) = &phone.listing else { return ChargerId::range(0..log_count).collect() };
     let listed = listing.logs.list_logs().iter().chain(listing.absent_logs.list_logs()).copied();
@@ -54,7 +55,7 @@ fn list_offered_logs(phone: &Summary, log_count: u32) -> Vec<ChargerId> {
     logs
 }
 
-impl Offer<'_> {
+impl GossipView<'_> {
     /// `evidence` is what the phone still lacks of it. Returns the next `Gossip::own_cursor`.
     pub fn send_download(
         &self,

@@ -9,7 +9,8 @@ use cowbridge_sync::{LogPosition, NO_AUTHORIZATIONS, Piece, Summary};
 
 /// Sending this many more entries is cheaper than a start hash, and leaves the phone without a gap.
 const MAX_FILLED_GAP_LENGTH: u32 = 2;
-/// A tip of any age counts as recent if it is fewer entries behind than this. Where logs are quiet, phones come days apart.
+/// A tip of any age counts as recent if it is fewer entries behind than this. Where logs are quiet, phones come days
+/// apart.
 const MAX_RECENT_GAP_LENGTH: u32 = BLOCK_LENGTH;
 /// An entry that has just arrived has probably not reached the next charger. It is worth this many older ones.
 const RECENT_ENTRY_WEIGHT: usize = 20;
@@ -17,7 +18,8 @@ const RECENT_ENTRY_WEIGHT: usize = 20;
 /// therefore neither promotes nor demotes its valley.
 const MAX_RANKED_ENTRY_COUNT: usize = 256;
 const MAX_RECENT_ENTRY_COUNT: f32 = 64.0;
-/// The rank of a valley is its worth divided by a number from 1 to 1 plus this, by its distance from the phone's partition.
+/// The rank of a valley is its worth divided by a number from 1 to 1 plus this, by its distance from the phone's
+/// partition.
 const PARTITION_BIAS: usize = 8;
 
 /// What the node can send of one log.
@@ -75,9 +77,9 @@ impl LogOffer {
     }
 }
 
-/// Estimates how much `pieces` give the next charger per byte. Authorizations are left out of the cost, or the valleys that
-/// wait for votes would rank last.
-fn compute_worth(pieces: &[Piece], recent_counts: &[f32]) -> u64 {
+/// Estimates how much `pieces` give the next charger per byte. Authorizations are left out of the cost, or the valleys
+/// that wait for votes would rank last.
+fn compute_priority(pieces: &[Piece], recent_counts: &[f32]) -> u64 {
     let (mut entry_count, mut recent_count) = (0, 0.0);
     for piece in pieces {
         entry_count += piece.entries.len().min(MAX_RANKED_ENTRY_COUNT);
@@ -89,7 +91,7 @@ fn compute_worth(pieces: &[Piece], recent_counts: &[f32]) -> u64 {
 
 /// Groups the pieces of `plan_log`: the own log and those that expose a fork, and then the valleys by their rank. The
 /// `partition` makes phones differ, and keeps each with the same valleys, whose pieces then continue its tips. See
-/// `journal/download-order.md`.
+/// `journal/decisions/gossip/download-order.md`.
 fn order_pieces(
     inventory: &Inventory,
     partition: u8,
@@ -100,7 +102,7 @@ fn order_pieces(
     let plan_valley = |(index, valley): (usize, &ValleyOffer)| {
         let logs = valley.logs.iter().copied().filter(|&log| Some(log) != own_log && !is_forked(log));
         let pieces = Vec::from_iter(logs.flat_map(&plan_log).flatten());
-        let worth = compute_worth(&pieces, inventory.recent_counts) * valley_count as u64
+        let worth = compute_priority(&pieces, inventory.recent_counts) * valley_count as u64
             / (valley_count + PARTITION_BIAS * index) as u64;
         (Reverse(worth * valley.weight as u64), pieces)
     };
@@ -160,10 +162,10 @@ pub(super) fn plan_download(
     order_pieces(inventory, partition, |log| plan_log(log, depth))
 }
 
-/// Plans the entries that the phone requests for other chargers, but not from the `sent_starts` on, which are indexed by
-/// log.
+/// Plans the entries that the phone requests for other chargers, but not from the `sent_starts` on, which are indexed
+/// by log.
 pub(super) fn plan_requested_entries(inventory: &Inventory, phone: &Summary, sent_starts: &[u32]) -> Vec<Piece> {
-    let plan_need = |need: &cowbridge_sync::Need| {
+    let plan_need = |need: &cowbridge_sync::EntryRequest| {
         let offer = inventory.logs.get(need.log.to_index())?;
         let end = need.start.saturating_add(need.entry_count).min(offer.end).min(sent_starts[need.log]);
         let authorized_start = offer.authorization_floor.unwrap_or(NO_AUTHORIZATIONS);
@@ -177,8 +179,8 @@ pub(super) fn plan_requested_entries(inventory: &Inventory, phone: &Summary, sen
     phone.needs.iter().filter_map(plan_need).collect()
 }
 
-/// Plans what continues the phone's tips of the logs that are in no piece of `groups`, and in no request. Such a log has
-/// had no recent arrival, and the tip is too far behind for [`plan_download`].
+/// Plans what continues the phone's tips of the logs that are in no piece of `groups`, and in no request. Such a log
+/// has had no recent arrival, and the tip is too far behind for [`plan_download`].
 pub(super) fn plan_idle_entries(inventory: &Inventory, phone: &Summary, groups: &[Vec<Piece>]) -> Vec<Piece> {
     let mut is_planned = vec![false; inventory.logs.len()];
     for log in groups.iter().flatten().map(|piece| piece.log).chain(phone.needs.iter().map(|need| need.log)) {
@@ -221,9 +223,9 @@ mod tests {
         // Each of 45 logs has a third of a day's entries, of which most are recent.
         let (mut pieces, mut recent_counts) =
             (Vec::from_iter(ChargerId::range(0..45).map(|log| build_piece(log, 22))), [16.0; 45]);
-        let usual_worth = compute_worth(&pieces, &recent_counts);
+        let usual_worth = compute_priority(&pieces, &recent_counts);
         (pieces[0], recent_counts[0]) = (build_piece(ChargerId(0), 100_000), 100_000.0);
-        let flooded_worth = compute_worth(&pieces, &recent_counts);
+        let flooded_worth = compute_priority(&pieces, &recent_counts);
         assert!(flooded_worth.abs_diff(usual_worth) < usual_worth / 10, "{flooded_worth} against {usual_worth}");
     }
 }

@@ -1,5 +1,6 @@
 //! Whether the ledger grows so fast that the node follows only the nearest valleys. Following all is a day faster than
-//! certificates at any window, but its memory grows with the entries in flight. See `journal/distant-valleys.md`.
+//! certificates at any window, but its memory grows with the entries in flight. See
+//! `journal/decisions/gossip/distant-valleys.md`.
 
 use cowbridge_protocol::Directory;
 use cowbridge_sync::policy::SIZES;

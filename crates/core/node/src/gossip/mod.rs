@@ -14,10 +14,10 @@ mod shortfalls;
 mod summary;
 mod window_load;
 
-use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DecodeError, RecordNumber, SegmentWriter, Side};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DecodeError, RecordNumber, SegmentWriter, VotePhase};
 use cowbridge_storage::StorageError;
 use cowbridge_sync::policy::SIZES;
-use cowbridge_sync::{CheckpointCache, Salt, Shortfall, Summary};
+use cowbridge_sync::{CheckpointCache, MissingDataReport, Salt, Summary};
 
 use self::arrivals::Arrivals;
 use self::contact_rate::ContactRate;
@@ -57,7 +57,7 @@ pub(crate) struct Gossip {
 }
 
 /// Borrows the parts that a summary or a download reads. Gossip can therefore change no conclusion.
-pub(crate) struct Offer<'a> {
+pub(crate) struct GossipView<'a> {
     pub replica: &'a Replica,
     pub evidence: &'a EvidenceStore,
     pub consensus: &'a Consensus,
@@ -109,7 +109,8 @@ impl Gossip {
 
     pub fn record_window(&mut self, window_bytes: usize, replica: &Replica) {
         self.ledger_growth.record_window(window_bytes);
-        // A busy node's uploads are short only after a closure, and it is then worth too much as a relay to follow less.
+        // A busy node's uploads are short only after a closure, and it is then worth too much as a relay to follow
+        // less.
         if !self.is_low_traffic() {
             self.window_load = WindowLoad::default();
             return;
@@ -120,7 +121,8 @@ impl Gossip {
     }
 
     /// Returns whether this contact exchanges checkpoints. While a day's arrivals exceed the window, their bytes delay
-    /// finality, so a busy node that keeps up and follows all valleys spares most contacts. See `journal/lagging-chargers.md`.
+    /// finality, so a busy node that keeps up and follows all valleys spares most contacts. See
+    /// `journal/decisions/gossip/lagging-chargers.md`.
     pub fn exchanges_checkpoints(&self, window_bytes: usize, replica: &Replica, salt: &Salt) -> bool {
         let max_entry_count = window_bytes / SIZES.operations_bytes;
         self.is_low_traffic()
@@ -164,7 +166,7 @@ impl Gossip {
 
     pub fn receive_shortfall(
         &mut self,
-        report: Shortfall,
+        report: MissingDataReport,
         is_transient: bool,
         replica: &Replica,
         time: i64,
@@ -173,7 +175,7 @@ impl Gossip {
     }
 
     /// Returns what to ask the visitor to fetch for another charger.
-    pub fn select_shortfall(&mut self, salt: &Salt, time: i64) -> Option<Shortfall> {
+    pub fn select_shortfall(&mut self, salt: &Salt, time: i64) -> Option<MissingDataReport> {
         self.shortfalls.select_shortfall(salt, time).cloned()
     }
 
@@ -203,14 +205,15 @@ impl Gossip {
     }
 }
 
-impl Offer<'_> {
-    /// Returns the length of the log `id` that a blocking set has echoed or accepted, so that an honest charger holds it.
+impl GossipView<'_> {
+    /// Returns the length of the log `id` that a blocking set has echoed or accepted, so that an honest charger holds
+    /// it.
     pub fn find_replicated_length(&self, id: ChargerId) -> u32 {
         let echoed_length = self.consensus.find_committee(id, self.replica).map_or(0, |committee| {
             let index = committee.get_log_index(id, self.replica.get_directory().get_valleys());
             let terms = self.replica.collect_terms(committee.get_valley(), index / LANE_COUNT);
             let get_echoed =
-                |member| committee.get_claimed_lengths(member, Side::Echoed, index / LANE_COUNT, self.replica);
+                |member| committee.get_claimed_lengths(member, VotePhase::Echoed, index / LANE_COUNT, self.replica);
             committee.get_succession().find_blocking_lengths(&terms, get_echoed)[index % LANE_COUNT]
         });
         echoed_length.max(self.replica.get_log(id).get_claimed_accepted())

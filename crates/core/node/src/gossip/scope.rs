@@ -1,5 +1,5 @@
-//! Selects the valleys whose positions the summaries list: those in which the phone differs, as far as the window can carry
-//! the differences.
+//! Selects the valleys whose positions the summaries list: those in which the phone differs, as far as the window can
+//! carry the differences.
 
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, ValleyIndex};
 use cowbridge_sync::policy::SIZES;
@@ -8,7 +8,7 @@ use cowbridge_sync::{
     ValleyDifference, ValleyDigests,
 };
 
-use super::Offer;
+use super::GossipView;
 
 /// No valley is skipped while fewer logs are listed. It is more than a cooperative of 1,800 chargers has.
 const MIN_LISTED_LOG_COUNT: usize = 2_560;
@@ -20,12 +20,13 @@ const LISTED_WINDOW_COUNT: usize = 3;
 const LATEST_ENTRY_COUNT: u64 = 2 * BLOCK_LENGTH as u64;
 /// Of the valleys in which the node requests no signer itself. Such statements get only a small share of the window.
 const MAX_RELAYED_SIGNER_COUNT: usize = 1_024;
-/// Equal tips do not show whether the phone has the authorizations, so this many of the logs that wait for votes are listed.
+/// Equal tips do not show whether the phone has the authorizations, so this many of the logs that wait for votes are
+/// listed.
 const MAX_PENDING_LOG_COUNT: usize = 48;
 
 /// What the node knows when the phone's report has arrived.
 pub(crate) struct ScopeSelector<'a> {
-    offer: Offer<'a>,
+    offer: GossipView<'a>,
     report: &'a DigestReport,
     salt: &'a Salt,
     differences: Vec<ValleyDifference>,
@@ -39,7 +40,7 @@ fn estimate_difference_bytes(difference: &ValleyDifference, log_count: usize) ->
 }
 
 impl<'a> ScopeSelector<'a> {
-    pub fn new(offer: Offer<'a>, digests: &ValleyDigests, report: &'a DigestReport, salt: &'a Salt) -> Self {
+    pub fn new(offer: GossipView<'a>, digests: &ValleyDigests, report: &'a DigestReport, salt: &'a Salt) -> Self {
         let differences = digests.compare_valleys(report, offer.replica.get_directory().get_valleys());
         Self { offer, report, salt, differences }
     }
@@ -124,8 +125,8 @@ impl<'a> ScopeSelector<'a> {
         lacking
     }
 
-    /// Returns the valleys whose signers are listed, and removes the others from `summary`. The own signer stays, because the
-    /// upload may lead to a new statement.
+    /// Returns the valleys whose signers are listed, and removes the others from `summary`. The own signer stays,
+    /// because the upload may lead to a new statement.
     fn select_statement_valleys(&self, summary: &mut Summary) -> Vec<ValleyIndex> {
         let (valleys, voter) = (self.offer.replica.get_directory().get_valleys(), self.offer.replica.get_voter());
         // Per valley: its signers, and whether the node requests one itself.
@@ -158,7 +159,8 @@ impl<'a> ScopeSelector<'a> {
         listed
     }
 
-    /// Returns the `positions` to send, and the phone's positions of the other valleys whose proposals the node collects.
+    /// Returns the `positions` to send, and the phone's positions of the other valleys whose proposals the node
+    /// collects.
     /// The upload may lead to new signatures in those.
     fn select_checkpoints(&self, positions: &[CheckpointPosition]) -> [Vec<CheckpointPosition>; 2] {
         let valleys = self.offer.replica.get_directory().get_valleys();
@@ -182,7 +184,8 @@ impl<'a> ScopeSelector<'a> {
         [listed, assumed]
     }
 
-    /// Narrows the own `summary` to its scope, and completes the listed positions. Returns that, and the checkpoint positions to assume for the phone.
+    /// Narrows the own `summary` to its scope, and completes the listed positions. Returns that, and the checkpoint
+    /// positions to assume for the phone.
     pub fn narrow_summary(
         &self,
         summary: &mut Summary,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use cowbridge_protocol::{ChargerId, DecodeError};
-use cowbridge_sync::{MAX_SHORTFALL_RUN_COUNT, RecordRanges, RecordSet, Salt, Shortfall};
+use cowbridge_sync::{MAX_SHORTFALL_RUN_COUNT, MissingDataReport, RecordRanges, RecordSet, Salt};
 
 use super::arrivals::Arrivals;
 use crate::Replica;
@@ -11,12 +11,12 @@ use crate::Replica;
 const MAX_SHORTFALL_COUNT: usize = 8;
 /// It has to last until the next visitor of the quietest charger sets out. Nobody reports that a shortfall has ended.
 const LIFETIME_S: u64 = 40 * 86_400;
-/// A busy charger's visitors repeat its shortfall for as long as it lasts. A phone with a full cache fetches a shortfall
-/// again at every contact, so one that outlives its cause takes up to half of each download.
+/// A busy charger's visitors repeat its shortfall for as long as it lasts. A phone with a full cache fetches a
+/// shortfall again at every contact, so one that outlives its cause takes up to half of each download.
 const TRANSIENT_LIFETIME_S: u64 = 86_400;
 
 struct Report {
-    shortfall: Shortfall,
+    shortfall: MissingDataReport,
     time: i64,
     lifetime_s: u64,
 }
@@ -29,13 +29,13 @@ impl Shortfalls {
     /// Keeps the part of `report` that this node holds, and that a phone would not take from it anyway.
     pub fn insert_report(
         &mut self,
-        report: Shortfall,
+        report: MissingDataReport,
         is_transient: bool,
         replica: &Replica,
         arrivals: &Arrivals,
         time: i64,
     ) -> Result<(), DecodeError> {
-        let Shortfall { records, mut logs, evicted_end } = report.check_limits()?;
+        let MissingDataReport { records, mut logs, evicted_end } = report.check_limits()?;
         let old_lengths = arrivals.list_snapshots().last().map(|(_, lengths)| lengths);
         let get_old_length = |log: ChargerId| match old_lengths {
             Some(lengths) => lengths.get(log.to_index()).copied().unwrap_or(0),
@@ -46,7 +46,8 @@ impl Shortfalls {
         let records = records.decode_set()?;
         let old_runs = (records.intersection(replica.get_held_records()).take(MAX_SHORTFALL_RUN_COUNT))
             .filter(|run| run.start < evicted_end || !replica.is_recent_record(run.start));
-        let shortfall = Shortfall { records: RecordRanges::new(&RecordSet::from_iter(old_runs)), logs, evicted_end: 0 };
+        let shortfall =
+            MissingDataReport { records: RecordRanges::new(&RecordSet::from_iter(old_runs)), logs, evicted_end: 0 };
         if !shortfall.is_empty() {
             let lifetime_s = if is_transient { TRANSIENT_LIFETIME_S } else { LIFETIME_S };
             self.push_report(Report { shortfall, time, lifetime_s });
@@ -65,7 +66,7 @@ impl Shortfalls {
     }
 
     /// Returns the newest one at half of the contacts, and else a random one.
-    pub fn select_shortfall(&mut self, salt: &Salt, time: i64) -> Option<&Shortfall> {
+    pub fn select_shortfall(&mut self, salt: &Salt, time: i64) -> Option<&MissingDataReport> {
         self.0.retain(|report| report.time.abs_diff(time) <= report.lifetime_s);
         let index = salt.derive_salt("shortfall").select_index(2 * self.0.len());
         self.0.get(index).or(self.0.front()).map(|report| &report.shortfall)
@@ -78,7 +79,7 @@ mod tests {
 
     fn build_report(length: u32, lifetime_s: u64) -> Report {
         Report {
-            shortfall: Shortfall { logs: vec![(ChargerId(0), length)], ..Shortfall::default() },
+            shortfall: MissingDataReport { logs: vec![(ChargerId(0), length)], ..MissingDataReport::default() },
             time: 0,
             lifetime_s,
         }

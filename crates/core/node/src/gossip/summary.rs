@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use cowbridge_protocol::{ChargerId, RecordNumber};
 use cowbridge_sync::{LogPosition, MAX_REQUESTED_HEAD_COUNT, Salt, Summary, compute_public_digest, limit_record_runs};
 
-use super::Offer;
+use super::GossipView;
 use super::priority::{can_defer_records, list_priority_logs};
 use crate::consensus::Committee;
 use crate::replica::Log;
@@ -17,7 +17,7 @@ use crate::replica::Log;
 /// Usually only the valleys with validators do. Where those are not connected, the log falls overdue everywhere,
 /// and its authorizations then cross the valleys between them too.
 pub(super) struct AuthorizationFloors<'a> {
-    offer: &'a Offer<'a>,
+    offer: &'a GossipView<'a>,
     /// It takes a pass over all logs, and matters only if one is overdue.
     is_lagging_widely: OnceCell<bool>,
 }
@@ -41,7 +41,7 @@ fn describe_tip(log: &Log, salt: &Salt) -> LogPosition {
     LogPosition { end: log.get_held(), fingerprint, claimed_length: log.get_finalized(), ..LogPosition::default() }
 }
 
-impl Offer<'_> {
+impl GossipView<'_> {
     pub(super) fn prepare_floors(&self) -> AuthorizationFloors<'_> {
         AuthorizationFloors { offer: self, is_lagging_widely: OnceCell::new() }
     }
@@ -69,8 +69,8 @@ impl Offer<'_> {
     }
 
     /// Lists one log of each valley that validates the own valley or is validated by it. Nearly all transfers come from
-    /// those. Each is ranked by the shares of both valleys' chargers that validate the other: a count would favour large
-    /// valleys, which take the most bytes. No other charger can change the node's own quorum sets.
+    /// those. Each is ranked by the shares of both valleys' chargers that validate the other: a count would favour
+    /// large valleys, which take the most bytes. No other charger can change the node's own quorum sets.
     fn list_nearby_logs(&self) -> Vec<ChargerId> {
         let valleys = self.replica.get_directory().get_valleys();
         let Some(own) = self.replica.get_own_log().and_then(|log| self.consensus.find_committee(log, self.replica))

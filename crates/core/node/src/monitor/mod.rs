@@ -1,7 +1,8 @@
 //! How long entries have waited for finality, for which validators, and when each charger was last heard of. Only the
 //! office keeps this.
 //!
-//! Every time is the office's own, so no charger's clock can hide or invent a stall. See `journal/alarms.md`.
+//! Every time is the office's own, so no charger's clock can hide or invent a stall. See
+//! `journal/decisions/validators/alarms.md`.
 
 mod charger_activity;
 mod online_members;
@@ -12,7 +13,7 @@ mod validator_lags;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_fba::{PlanConsent, PlanId};
-use cowbridge_protocol::{ChargerId, DriverId, Side};
+use cowbridge_protocol::{ChargerId, DriverId, VotePhase};
 use cowbridge_storage::{Disk, StorageError, load_value, save_value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -35,8 +36,9 @@ const DETAILS_VERSION: u16 = 1;
 const TRAFFIC_FILE: &str = "finality-monitor-traffic";
 const TRAFFIC_VERSION: u16 = 1;
 const SAVE_INTERVAL_S: u64 = 3_600;
-/// The sides in the order in which a validator reaches them.
-const PHASES: [Side; Side::COUNT] = [Side::Echoed, Side::Voted, Side::Ratified, Side::Accepted];
+/// The phases in the order in which a validator reaches them.
+const PHASES: [VotePhase; VotePhase::COUNT] =
+    [VotePhase::Echoed, VotePhase::Voted, VotePhase::Ratified, VotePhase::Accepted];
 
 /// The entries of one valley that are held and not final. Convicted and retired logs do not count.
 #[derive(Clone, Debug)]
@@ -77,15 +79,15 @@ pub(crate) struct FinalityMonitor {
     save_time: Option<i64>,
 }
 
-/// Returns the greatest length that `validator` claims on any of `sides`.
+/// Returns the greatest length that `validator` claims on any of `phases`.
 fn get_greatest_claims(
     committee: &Committee,
     validator: ChargerId,
-    sides: &[Side],
+    phases: &[VotePhase],
     batch: usize,
     replica: &Replica,
 ) -> Lanes {
-    let claims = sides.iter().map(|&side| committee.get_claimed_lengths(validator, side, batch, replica));
+    let claims = phases.iter().map(|&phase| committee.get_claimed_lengths(validator, phase, batch, replica));
     claims.fold(Lanes::default(), |greatest, lengths| combine_lanes(&greatest, &lengths, u32::max))
 }
 
@@ -96,9 +98,9 @@ fn list_awaited_validators(committee: &Committee, replica: &Replica, log: Charge
         return Vec::new();
     }
     let index = committee.get_log_index(log, replica.get_directory().get_valleys());
-    let has_reached = |validator, side| {
-        let sides = &PHASES[PHASES.iter().position(|&other| other == side).unwrap_or_default()..];
-        get_greatest_claims(committee, validator, sides, index / LANE_COUNT, replica)[index % LANE_COUNT]
+    let has_reached = |validator, phase| {
+        let phases = &PHASES[PHASES.iter().position(|&other| other == phase).unwrap_or_default()..];
+        get_greatest_claims(committee, validator, phases, index / LANE_COUNT, replica)[index % LANE_COUNT]
             > replica.get_final_length(log)
     };
     // A closed plan votes, and each later plan that has closed it ratifies. The first open plan then accepts.
@@ -106,13 +108,13 @@ fn list_awaited_validators(committee: &Committee, replica: &Replica, log: Charge
     let open_plan = open_plans.iter().find(|plan| plan.plan >= final_plan).unwrap_or(succession.get_newest());
     let voting_plan = succession.find_plan(final_plan).unwrap_or(open_plan);
     let ratifiers = closed_plans.iter().filter(|plan| plan.is_ratifier && plan.plan > final_plan).chain([open_plan]);
-    let mut steps = [(voting_plan, Side::Echoed), (voting_plan, voting_plan.federation.get_vote_side())]
+    let mut steps = [(voting_plan, VotePhase::Echoed), (voting_plan, voting_plan.federation.get_vote_phase())]
         .into_iter()
-        .chain(ratifiers.filter(|_| !voting_plan.is_open).map(|plan| (plan, Side::Ratified)));
-    let (plan, side) = steps
-        .find(|&(plan, side)| !plan.federation.get_own_set().is_satisfied_by(&|id| has_reached(id, side)))
-        .unwrap_or((open_plan, Side::Accepted));
-    plan.federation.get_own_set().collect_nodes().into_iter().filter(|&id| !has_reached(id, side)).collect()
+        .chain(ratifiers.filter(|_| !voting_plan.is_open).map(|plan| (plan, VotePhase::Ratified)));
+    let (plan, phase) = steps
+        .find(|&(plan, phase)| !plan.federation.get_own_set().is_satisfied_by(&|id| has_reached(id, phase)))
+        .unwrap_or((open_plan, VotePhase::Accepted));
+    plan.federation.get_own_set().collect_nodes().into_iter().filter(|&id| !has_reached(id, phase)).collect()
 }
 
 /// For a register that starts anew if it is absent or damaged.
@@ -221,7 +223,7 @@ impl FinalityMonitor {
 
     pub fn get_status(&self, committee: &Committee, replica: &Replica, evidence: &EvidenceStore) -> FinalityStatus {
         let valley = replica.get_directory().get_valleys().get_valley(committee.get_valley());
-        let logs = valley.logs.iter().copied().filter(|&log| evidence.is_in_good_standing(log, replica));
+        let logs = valley.logs.iter().copied().filter(|&log| evidence.is_active(log, replica));
         let count_pending = |log| u64::from(replica.get_held_length(log) - replica.get_final_length(log));
         let find_arrival = |log| Some((self.pending_entries.find_oldest_arrival_time(log, replica)?, log));
         FinalityStatus {

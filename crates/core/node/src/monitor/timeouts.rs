@@ -1,5 +1,5 @@
 //! How long the office waits for a charger, learned from the gaps between its signatures. See
-//! `journal/validator-status.md`.
+//! `journal/decisions/validators/validator-status.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cowbridge_fba::{PlanFederation, PlanId};
-use cowbridge_protocol::{ChargerId, Side};
+use cowbridge_protocol::{ChargerId, VotePhase};
 use serde::{Deserialize, Serialize};
 
 use super::charger_activity::ActivityTable;
@@ -42,14 +42,14 @@ fn list_backable_lengths(committee: &Committee, replica: &Replica, evidence: &Ev
     let (valley, succession) = (committee.get_valley(), committee.get_succession());
     let batches = replica.get_directory().get_valleys().get_valley(valley).logs.chunks(LANE_COUNT).enumerate();
     let get_backable_length = |(&log, backed_length): (&ChargerId, u32)| {
-        evidence.is_in_good_standing(log, replica).then(|| match replica.get_log(log) {
+        evidence.is_active(log, replica).then(|| match replica.get_log(log) {
             _ if replica.get_final_plan(log) == PlanId::PENDING => 0,
             held if replica.get_final_plan(log) < succession.get_newest().plan => held.get_finalized(),
             held => held.get_checked().max(backed_length.min(held.get_held())),
         })
     };
     let lengths = batches.flat_map(|(batch, logs)| {
-        let get_claims = |validator| get_greatest_claims(committee, validator, &Side::ALL, batch, replica);
+        let get_claims = |validator| get_greatest_claims(committee, validator, &VotePhase::ALL, batch, replica);
         logs.iter().zip(succession.find_blocking_lengths(&replica.collect_terms(valley, batch), get_claims))
     });
     lengths.map(get_backable_length).collect()
@@ -89,8 +89,8 @@ impl ValidatorLags {
             let lags = self.lags.entry(valley.name.clone()).or_default();
             let find_lag = |validator| {
                 let batches = 0..replica.count_batches(committee.get_valley());
-                let claims =
-                    batches.flat_map(|batch| get_greatest_claims(committee, validator, &Side::ALL, batch, replica));
+                let claims = batches
+                    .flat_map(|batch| get_greatest_claims(committee, validator, &VotePhase::ALL, batch, replica));
                 let count_unbacked =
                     |(claim, length): (u32, &Option<u32>)| u64::from(length.unwrap_or(0).saturating_sub(claim));
                 let backed_count = target_count - claims.zip(&backable_lengths).map(count_unbacked).sum::<u64>();
@@ -107,10 +107,11 @@ impl ValidatorLags {
             let (closed_plans, open_plans) = committee.get_succession().split_plans();
             let open_validators = collect_validators(open_plans);
             // The validators of a closed plan owe no statement. One that lagged at the closure does so until it signs.
-            let is_unheard = |id: &ChargerId| activities.get_rows().get(id).is_none_or(|it| it.signature_time < time);
+            let is_signature_overdue =
+                |id: &ChargerId| activities.get_rows().get(id).is_none_or(|it| it.signature_time < time);
             let former_validators = &collect_validators(closed_plans) - &open_validators;
             let kept_lags =
-                former_validators.into_iter().filter(is_unheard).filter_map(|id| Some((id, *lags.get(&id)?)));
+                former_validators.into_iter().filter(is_signature_overdue).filter_map(|id| Some((id, *lags.get(&id)?)));
             *lags = open_validators.into_iter().filter_map(find_lag).chain(kept_lags).collect();
         }
     }

@@ -132,12 +132,12 @@ impl Contact {
         node.require_storage().map_err(crate::NodeError::from)?;
         match (&mut self.phase, self.link.get_handshake_hash()) {
             (Phase::Handshake, Some(&handshake_hash)) => {
-                let (peer, enrolment) = node.describe_peer();
+                let (peer, enrollment) = node.describe_peer();
                 let binding = LinkBinding { handshake_hash, peer };
                 let binding = node.replica.get_directory().sign_value(&node.identity.secret_key, binding);
                 self.link.send(&Message::Hello(Hello {
                     peer,
-                    enrolment,
+                    enrollment,
                     signature: binding.signature,
                     salt: self.salt,
                 }))?;
@@ -211,8 +211,8 @@ impl Contact {
         self.send_summary(summary)
     }
 
-    /// Sends `summary`, after the parts that travel in messages of their own. Those must not take the bytes of a very short
-    /// window.
+    /// Sends `summary`, after the parts that travel in messages of their own. Those must not take the bytes of a very
+    /// short window.
     fn send_summary(&mut self, mut summary: Box<Summary>) -> Result<(), ContactError> {
         let mut try_send = |message| self.link.try_send(&message, self.link.count_remaining_bytes() / 8 * 7);
         if !summary.checkpoints.take().map(Message::CheckpointPositions).is_some_and(&mut try_send) {
@@ -248,7 +248,7 @@ impl Contact {
     }
 
     fn handle_message(&mut self, node: &mut Node, message: Message, time: i64) -> Result<Option<Event>, ContactError> {
-        let is_transient = matches!(message, Message::TransientShortfall(_));
+        let is_transient = matches!(message, Message::TransientMissingDataReport(_));
         match (&self.phase, message) {
             (Phase::Sale | Phase::Upload(_), Message::Records(records)) => {
                 self.invalid_signature_count += node.receive_records(records, time)?;
@@ -269,7 +269,7 @@ impl Contact {
                 if let Some(shortfall) = node.gossip.select_shortfall(&self.salt, time) {
                     // It must not take the bytes of a short window.
                     let reserved_bytes = self.link.count_remaining_bytes() / 16 * 15;
-                    self.link.try_send(&Message::Shortfall(shortfall), reserved_bytes);
+                    self.link.try_send(&Message::MissingDataReport(shortfall), reserved_bytes);
                 }
                 let checkpoints = node.list_checkpoint_positions(&self.link, &self.salt, time);
                 node.send_snapshot_requests(&mut self.link, time);
@@ -301,7 +301,7 @@ impl Contact {
                 receipts.iter().try_for_each(|receipt| tolerate_unknown_charger(node.receive_receipt(receipt)))?;
             }
             (Phase::Upload(_), Message::KeyPositions(keys)) => self.phone_keys = KeyPosition::check_limits(keys)?,
-            (Phase::Upload(_), Message::Shortfall(report) | Message::TransientShortfall(report))
+            (Phase::Upload(_), Message::MissingDataReport(report) | Message::TransientMissingDataReport(report))
                 if !self.has_shortfall_report =>
             {
                 self.has_shortfall_report = true;

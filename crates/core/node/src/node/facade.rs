@@ -43,7 +43,7 @@ impl Node {
     ) -> AccountRows {
         let reporter = AccountReporter::new(&self.replica);
         let mut rows = reporter.describe_accounts(driver, logs, known_transfers, purpose, entry_budget);
-        let stopped_rows = rows.iter_mut().filter(|(log, _)| !self.is_in_good_standing(**log));
+        let stopped_rows = rows.iter_mut().filter(|(log, _)| !self.is_active(**log));
         stopped_rows.for_each(|(&log, row)| reporter.mark_stopped(driver, log, row));
         rows
     }
@@ -88,13 +88,13 @@ impl Node {
 
     /// Returns whether `charger` is neither convicted nor retired. The guard remembers either after the data directory
     /// has lost the evidence or the record: a vote stops only for those reasons, or on a fork.
-    pub fn is_in_good_standing(&self, charger: ChargerId) -> bool {
-        self.evidence.is_in_good_standing(charger, &self.replica)
+    pub fn is_active(&self, charger: ChargerId) -> bool {
+        self.evidence.is_active(charger, &self.replica)
     }
 
-    /// Like [`Self::is_in_good_standing`], for the charger of `log`, which may have moved on to a successor log.
-    pub fn is_charger_in_good_standing(&self, log: ChargerId) -> bool {
-        self.is_in_good_standing(self.replica.get_directory().find_current_log(log))
+    /// Like [`Self::is_active`], for the charger of `log`, which may have moved on to a successor log.
+    pub fn is_charger_active(&self, log: ChargerId) -> bool {
+        self.is_active(self.replica.get_directory().find_current_log(log))
     }
 
     /// Returns the evidence against the charger of `log`, from any of its logs.
@@ -172,7 +172,8 @@ impl Node {
         self.monitor.get_plan_consents()
     }
 
-    /// Takes the consent that the statement of `charger` with the counter `minute` has declared, unless a later one is known.
+    /// Takes the consent that the statement of `charger` with the counter `minute` has declared, unless a later one is
+    /// known.
     pub fn restore_plan_consent(&mut self, charger: ChargerId, minute: u32, consent: cowbridge_fba::PlanConsent) {
         self.monitor.restore_plan_consent(charger, minute, consent);
     }
@@ -276,7 +277,8 @@ impl Node {
         self.evidence.receive_proof(accused, proof, &mut self.replica, &mut self.store)
     }
 
-    /// Takes evidence that this node has checked before, from its own storage. It may lack the entries to check it again.
+    /// Takes evidence that this node has checked before, from its own storage. It may lack the entries to check it
+    /// again.
     pub fn restore_conviction(&mut self, charger: ChargerId, evidence: Evidence) {
         self.evidence.convict(charger, evidence, &mut self.replica, &mut self.store);
     }
@@ -336,8 +338,8 @@ impl Node {
         self.valley_selector.is_conversion_deferred = true;
     }
 
-    /// Writes about `max_bytes` of the scheduled compaction, if there is one, and then prunes if the disk budget requires
-    /// it. Returns whether more steps remain.
+    /// Writes about `max_bytes` of the scheduled compaction, if there is one, and then prunes if the disk budget
+    /// requires it. Returns whether more steps remain.
     pub fn run_compaction_step(&mut self, max_bytes: usize, time: i64) -> Result<bool, NodeError> {
         let convictions = self.evidence.get_convictions();
         Ok(self.store.run_compaction_step(&mut self.replica, convictions, max_bytes, time)? || self.schedule_cleaning())

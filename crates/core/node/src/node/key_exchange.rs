@@ -36,8 +36,7 @@ impl Node {
             !directory.is_successor_log(charger)
                 && !holds_key(charger)
                 && !directory.get_key_changes().is_excluded(charger)
-                && (self.is_in_good_standing(charger)
-                    || directory.is_retired(charger) && self.find_conviction(charger).is_none())
+                && (self.is_active(charger) || directory.is_retired(charger) && self.find_conviction(charger).is_none())
         })
     }
 

@@ -40,9 +40,9 @@ pub use self::valley_selection::{DEFAULT_MAX_APPLIED_LOG_COUNT, DEFAULT_MIN_FOLL
 pub use self::valley_status::{MissingEntryCause, ValleyStatus};
 pub use self::void_requests::{RequestCutoff, VoidRequests};
 use crate::checkpoints::Checkpoints;
-use crate::consensus::{Consensus, Round};
+use crate::consensus::{Consensus, ConsensusContext};
 use crate::evidence::EvidenceStore;
-use crate::gossip::{Gossip, Offer};
+use crate::gossip::{Gossip, GossipView};
 use crate::monitor::FinalityMonitor;
 use crate::releases::ReleaseStore;
 use crate::store::Store;
@@ -88,8 +88,8 @@ impl Node {
         let mut store = Store::open(identity.network, disks.secure)?;
         let mut replica = Replica::new(network, &identity, store.load_key_guard()?, disks.data);
         replica.extend_logs(replica.get_directory().count_logs().max(store.count_guarded_logs()));
-        if let Some(enrolment) = &identity.enrolment {
-            replica.apply_public_record(enrolment);
+        if let Some(enrollment) = &identity.enrollment {
+            replica.apply_public_record(enrollment);
         }
         for change in store.list_log_changes() {
             replica.apply_public_record(&change.record);
@@ -195,13 +195,13 @@ impl Node {
         Summary { statements: self.consensus.summarize_statements(&self.replica, time, salt), ..summary }
     }
 
-    fn begin_round(&mut self) -> Round<'_> {
+    fn begin_round(&mut self) -> ConsensusContext<'_> {
         let Self { identity, replica, store, evidence, consensus, .. } = self;
-        Round { identity, replica, store, evidence, consensus }
+        ConsensusContext { identity, replica, store, evidence, consensus }
     }
 
-    fn get_offer(&self) -> Offer<'_> {
+    fn get_offer(&self) -> GossipView<'_> {
         let Self { replica, evidence, consensus, checkpoints, gossip, .. } = self;
-        Offer { replica, evidence, consensus, checkpoints: checkpoints.get_cache(), gossip }
+        GossipView { replica, evidence, consensus, checkpoints: checkpoints.get_cache(), gossip }
     }
 }

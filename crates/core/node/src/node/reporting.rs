@@ -58,8 +58,8 @@ impl Node {
     /// Writes a due report as an entry of its own. A log's first report waits for another entry if it tells the office
     /// nothing that it has to act on, and so does a change in ample disk space.
     ///
-    /// A change of the backlog counts only if `is_purchase`. Otherwise the ledger would keep growing after the last sale for
-    /// as long as any charger lags. See `journal/quiescence.md`.
+    /// A change of the backlog counts only if `is_purchase`. Otherwise the ledger would keep growing after the last
+    /// sale for as long as any charger lags. See `journal/decisions/testing/quiescence.md`.
     pub fn write_due_report(&mut self, is_purchase: bool, time: i64) {
         let mask_backlog = |mut report: ChargerReport| {
             if !is_purchase {
@@ -75,7 +75,7 @@ impl Node {
                 || last_report
                     .is_some_and(|last| !self.is_ordinary(&last) || last.software_version != report.software_version)
         };
-        let is_trusted = self.replica.get_own_log().is_some_and(|log| self.is_in_good_standing(log));
+        let is_trusted = self.replica.get_own_log().is_some_and(|log| self.is_active(log));
         if is_trusted
             && self
                 .find_due_report(time)

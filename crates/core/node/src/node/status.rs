@@ -1,7 +1,7 @@
 //! What a technician or the treasurer needs to know about a node.
 
 use cowbridge_ledger::{Dependency, Rejection};
-use cowbridge_protocol::{ChargerId, Scope, Side};
+use cowbridge_protocol::{ChargerId, Scope, VotePhase};
 use serde::Serialize;
 
 use crate::replica::{Lanes, Log, combine_lanes};
@@ -74,7 +74,7 @@ impl Node {
             state: self.replica.get_log_state(id),
             held: log.get_held(),
             archived: log.get_archived_length(),
-            voted: log.get_length(Side::Echoed),
+            voted: log.get_length(VotePhase::Echoed),
             accepted: log.get_accepted(),
             finalized: log.get_finalized(),
             applied: log.get_applied(),
@@ -88,7 +88,7 @@ impl Node {
 
     /// Returns the number of logs in good standing whose next entry has an operation of a later release.
     pub fn count_unreadable_logs(&self) -> usize {
-        let logs = ChargerId::enumerate(self.replica.list_logs()).filter(|&(id, _)| self.is_in_good_standing(id));
+        let logs = ChargerId::enumerate(self.replica.list_logs()).filter(|&(id, _)| self.is_active(id));
         logs.filter(|(_, log)| log.get_rejection() == Some(&Rejection::Pending(Dependency::Release))).count()
     }
 
@@ -112,7 +112,7 @@ impl Node {
                 status.statement_time =
                     status.statement_time.max(latest.map(|statement| self.convert_minute(statement.counter)));
                 for (batch, (held, finalized)) in batches.iter().enumerate() {
-                    let accepted = committee.get_backed_lengths(charger, Side::Accepted, batch, &Lanes::default());
+                    let accepted = committee.get_backed_lengths(charger, VotePhase::Accepted, batch, &Lanes::default());
                     let counts =
                         combine_lanes(held, &combine_lanes(finalized, &accepted, u32::max), u32::saturating_sub);
                     status.unaccepted_entry_count += counts.into_iter().map(u64::from).sum::<u64>();

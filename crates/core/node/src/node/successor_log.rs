@@ -30,7 +30,7 @@ impl Node {
     pub(super) fn describe_peer(&self) -> (Peer, Option<Arc<Record>>) {
         match self.store.list_log_changes().last() {
             Some(change) => (Peer::Charger(change.successor), Some(change.record.clone())),
-            None => (self.identity.peer, self.identity.enrolment.clone()),
+            None => (self.identity.peer, self.identity.enrollment.clone()),
         }
     }
 
@@ -50,8 +50,8 @@ impl Node {
 
     /// Ends the own log after `closes`, and moves to its successor. Returns whether it has moved.
     ///
-    /// While the data directory lacks entries of the own log, it waits for phones to bring them, unless the successor is
-    /// abandoned too: they are then lost for good, and the log gets no terminal entry.
+    /// While the data directory lacks entries of the own log, it waits for phones to bring them, unless the successor
+    /// is abandoned too: they are then lost for good, and the log gets no terminal entry.
     pub fn move_to_successor_log(&mut self, closes: &[Operation], time: i64) -> Result<bool, NodeError> {
         let Some((log, successor)) = self.replica.get_own_log().zip(self.find_due_successor_log()) else {
             return Ok(false);
@@ -68,7 +68,7 @@ impl Node {
             return Ok(false);
         }
         let head = self.store.get_own_head().unwrap_or(Claim { length: 0, hash: directory.compute_initial_hash(log) });
-        let record = directory.get_enrolment(successor).expect("an abandonment enrols its successor").clone();
+        let record = directory.get_enrollment(successor).expect("an abandonment enrols its successor").clone();
         let first_record = record.value.number;
         self.persist_own_log()?;
         self.store.change_own_log(LogChange { record, successor, head }, is_ended)?;

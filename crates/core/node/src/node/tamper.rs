@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cowbridge_fba::QuorumSet;
-use cowbridge_protocol::{ChargerId, Claim, Entry, Evidence, Operation, Scope, Side, Statement};
+use cowbridge_protocol::{ChargerId, Claim, Entry, Evidence, Operation, Scope, Statement, VotePhase};
 use cowbridge_storage::{Disk, MemoryDisk};
 
 use crate::{Disks, Node, NodeError, WRITE_ONLY_FILES};
@@ -67,7 +67,7 @@ impl Node {
     }
 
     /// Signs the node's true position, except that each log in `false_claims` is listed singly, with the first claim on
-    /// every tentative side and the second as accepted, and that it declares `quorum_set` if there is one.
+    /// every tentative phase and the second as accepted, and that it declares `quorum_set` if there is one.
     pub fn sign_false_statement(
         &mut self,
         false_claims: &BTreeMap<ChargerId, [Option<Claim>; 2]>,
@@ -83,8 +83,8 @@ impl Node {
                 (log.is_stopped, log.is_sealed, log.is_single) = (false, false, false_claims.contains_key(&log.log));
                 if let Some(&[tentative, accepted]) = false_claims.get(&log.log) {
                     let succession = round.consensus.find_succession(log.log, round.replica)?;
-                    log.claims = Side::ALL.map(|side| tentative.filter(|_| succession.uses_side(side)));
-                    log.claims[Side::Accepted as usize] = accepted;
+                    log.claims = VotePhase::ALL.map(|phase| tentative.filter(|_| succession.uses_phase(phase)));
+                    log.claims[VotePhase::Accepted as usize] = accepted;
                 }
             }
         }

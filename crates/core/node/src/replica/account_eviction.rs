@@ -11,7 +11,7 @@ use super::LogContent;
 use super::archive::{Damage, Location};
 use crate::Replica;
 
-/// 28 MB. `journal/bounded-state.md` has the cost of other values.
+/// 28 MB. `journal/decisions/charger/bounded-state.md` has the cost of other values.
 pub const DEFAULT_MAX_RESIDENT_ACCOUNT_COUNT: usize = 500_000;
 /// Per write of an eviction that cannot wait for a compaction.
 const URGENT_BATCH_BYTES: usize = 1 << 20;

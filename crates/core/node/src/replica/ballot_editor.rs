@@ -1,6 +1,6 @@
 //! The changes that agreement and recovery make to a log's ballot.
 
-use cowbridge_fba::{Ballot, Side};
+use cowbridge_fba::{Ballot, VotePhase};
 use cowbridge_protocol::{ChargerId, Directory};
 
 use super::log::select_terms;
@@ -21,30 +21,30 @@ impl<'a> BallotEditor<'a> {
     }
 
     /// Installs a guarded ballot. Each claim is detached until the data is known to match its fingerprint.
-    pub fn restore_ballot(self, ballot: Ballot, fingerprints: [Option<Fingerprint>; Side::COUNT]) {
+    pub fn restore_ballot(self, ballot: Ballot, fingerprints: [Option<Fingerprint>; VotePhase::COUNT]) {
         (self.log.votes.ballot, self.log.votes.detached_claims) = (ballot, fingerprints);
     }
 
-    /// Extends the claim of `side` along the checked prefix, or an accept along the decoded one, unless that claim is
+    /// Extends the claim of `phase` along the checked prefix, or an accept along the decoded one, unless that claim is
     /// detached.
     #[inline]
-    pub fn back_followed_branch(self, side: Side, length: u32) {
-        if self.log.can_claim(side) {
+    pub fn back_followed_branch(self, phase: VotePhase, length: u32) {
+        if self.log.can_claim(phase) {
             let old_accepted_length = self.log.votes.ballot.get_accepted();
-            let limit = if side == Side::Accepted { self.log.get_decoded() } else { self.log.get_checked() };
-            self.log.votes.ballot.back(side, length.min(limit));
+            let limit = if phase == VotePhase::Accepted { self.log.get_decoded() } else { self.log.get_checked() };
+            self.log.votes.ballot.extend_claim(phase, length.min(limit));
             self.release_superseded_claims(old_accepted_length);
         }
     }
 
     /// Extends a tentative claim along a branch that the node does not follow. That proves a fork, so the log stops.
-    pub fn back_other_branch(self, side: Side, length: u32, fingerprint: Fingerprint) {
-        let (id, old_length) = (self.id, self.log.votes.ballot.get_length(side));
-        assert!(side != Side::Accepted, "log={id}: the node accepts only the followed branch");
-        assert!(length > old_length, "log={id}: length={length} does not extend old_length={old_length} of {side:?}");
-        self.log.votes.ballot.back(side, length);
+    pub fn back_other_branch(self, phase: VotePhase, length: u32, fingerprint: Fingerprint) {
+        let (id, old_length) = (self.id, self.log.votes.ballot.get_length(phase));
+        assert!(phase != VotePhase::Accepted, "log={id}: the node accepts only the followed branch");
+        assert!(length > old_length, "log={id}: length={length} does not extend old_length={old_length} of {phase:?}");
+        self.log.votes.ballot.extend_claim(phase, length);
         self.log.votes.ballot.stop();
-        self.log.votes.detached_claims[side as usize] = Some(fingerprint);
+        self.log.votes.detached_claims[phase as usize] = Some(fingerprint);
     }
 
     /// Accepts the decoded prefix of a newly followed branch, which leaves the previous one after `common_length`.
@@ -52,18 +52,18 @@ impl<'a> BallotEditor<'a> {
         let log = &mut *self.log;
         let (decoded, old_accepted_length) = (log.get_decoded(), log.votes.ballot.get_accepted());
         // A detached claim may be for this branch, so it is not cut back.
-        let followed_sides = Vec::from_iter(Side::TENTATIVE.into_iter().filter(|&side| !log.is_detached(side)));
-        log.votes.ballot.switch_branch(common_length, decoded, followed_sides);
+        let followed_phases = Vec::from_iter(VotePhase::TENTATIVE.into_iter().filter(|&phase| !log.is_detached(phase)));
+        log.votes.ballot.switch_branch(common_length, decoded, followed_phases);
         self.release_superseded_claims(old_accepted_length);
     }
 
     /// Stops the log, and detaches the tentative claims in `fingerprints`, whose branch the node leaves for a certified
     /// one. They stay on record until an accept supersedes them.
-    pub fn detach_claims(self, fingerprints: impl IntoIterator<Item = (Side, Fingerprint)>) {
+    pub fn detach_claims(self, fingerprints: impl IntoIterator<Item = (VotePhase, Fingerprint)>) {
         self.log.votes.ballot.stop();
-        for (side, fingerprint) in fingerprints {
-            assert!(side != Side::Accepted, "log={}: the node never leaves the accepted branch", self.id);
-            self.log.votes.detached_claims[side as usize] = Some(fingerprint);
+        for (phase, fingerprint) in fingerprints {
+            assert!(phase != VotePhase::Accepted, "log={}: the node never leaves the accepted branch", self.id);
+            self.log.votes.detached_claims[phase as usize] = Some(fingerprint);
         }
     }
 
@@ -74,16 +74,16 @@ impl<'a> BallotEditor<'a> {
         votes.release_superseded_claims(old_accepted_length, list_switches);
     }
 
-    /// Notes that the detached claim of `side` lies on the followed branch.
-    pub fn attach_claim(self, side: Side) {
-        self.assert_detached(side);
-        self.log.votes.detached_claims[side as usize] = None;
+    /// Notes that the detached claim of `phase` lies on the followed branch.
+    pub fn attach_claim(self, phase: VotePhase) {
+        self.assert_detached(phase);
+        self.log.votes.detached_claims[phase as usize] = None;
     }
 
     /// Drops a detached claim that conflicts with the accepted prefix.
-    pub fn release_claim(self, side: Side) {
-        self.assert_detached(side);
-        self.log.votes.release_claim(side);
+    pub fn release_claim(self, phase: VotePhase) {
+        self.assert_detached(phase);
+        self.log.votes.release_claim(phase);
     }
 
     /// A tally covers only the decoded prefix, whose switch entries it knew.
@@ -100,7 +100,7 @@ impl<'a> BallotEditor<'a> {
     }
 
     #[track_caller]
-    fn assert_detached(&self, side: Side) {
-        assert!(self.log.is_detached(side), "log={}: the claim of {side:?} is not detached", self.id);
+    fn assert_detached(&self, phase: VotePhase) {
+        assert!(self.log.is_detached(phase), "log={}: the claim of {phase:?} is not detached", self.id);
     }
 }

@@ -1,8 +1,10 @@
-//! The logs of which a charger keeps no account totals: those of the certified valleys beyond the nearest few thousand logs.
+//! The logs of which a charger keeps no account totals: those of the certified valleys beyond the nearest few thousand
+//! logs.
 //!
 //! It decodes, finalizes and archives their entries. For balances, debts and transfers they read like a certified log
-//! without entries. A log gets its totals back by a replay, once its valley is followed or one of its transfers is needed.
-//! See `journal/charger-memory-at-size.md`.
+//! without entries. A log gets its totals back by a replay, once its valley is followed or one of its transfers is
+//! needed.
+//! See `journal/decisions/charger/charger-memory-at-size.md`.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -116,7 +118,8 @@ impl Replica {
         requested_logs.take().into_iter().filter(|&log| needed_logs.insert(log)).collect()
     }
 
-    /// Replays the decoded prefix of log `id`. It waits for its valley's snapshot if the node has pruned the first entries.
+    /// Replays the decoded prefix of log `id`. It waits for its valley's snapshot if the node has pruned the first
+    /// entries.
     pub(super) fn restore_totals(&mut self, id: ChargerId) -> Result<LogContent, Conversion> {
         let begin_replay = |replica: &Self| {
             let (state, mut notices) = replica.read_replay_start(id);
@@ -139,8 +142,8 @@ impl Replica {
         }
     }
 
-    /// Frees the hashes of the entries in memory of log `id`, if it has no totals. No statement's digest needs them. The nodes
-    /// of a simulation share those hashes instead.
+    /// Frees the hashes of the entries in memory of log `id`, if it has no totals. No statement's digest needs them.
+    /// The nodes of a simulation share those hashes instead.
     #[inline]
     pub(crate) fn drop_distant_hashes(&mut self, id: ChargerId) {
         if !self.has_totals(id) && !self.directory.has_shared_cache() {

@@ -1,6 +1,6 @@
 //! One log in a replica, and the lengths that relate its entries, its accounts and its votes.
 
-use cowbridge_fba::{Ballot, PlanId, PlanSwitch, Side, Terms};
+use cowbridge_fba::{Ballot, PlanId, PlanSwitch, Terms, VotePhase};
 use cowbridge_ledger::{Chain, Dependency, Rejection};
 use cowbridge_protocol::ChargerId;
 
@@ -86,8 +86,8 @@ impl Log {
         self.votes.claimed_accepted_length
     }
 
-    pub fn get_detached_claim(&self, side: Side) -> Option<Fingerprint> {
-        self.votes.detached_claims[side as usize]
+    pub fn get_detached_claim(&self, phase: VotePhase) -> Option<Fingerprint> {
+        self.votes.detached_claims[phase as usize]
     }
 
     /// Panics unless the prefixes nest. No input can break this.
@@ -98,9 +98,9 @@ impl Log {
         assert_eq!(held, end, "log={id}: held is not the end of the chain");
         assert!(archived <= held, "log={id}: archived={archived} exceeds held={held}");
         assert!(checked <= decoded && decoded <= held, "log={id}: checked={checked}, decoded={decoded}, held={held}");
-        for side in Side::ALL {
-            let length = self.get_length(side);
-            assert!(length <= held, "log={id}: length={length} of {side:?} is attached, and exceeds held={held}");
+        for phase in VotePhase::ALL {
+            let length = self.get_length(phase);
+            assert!(length <= held, "log={id}: length={length} of {phase:?} is attached, and exceeds held={held}");
         }
     }
 
@@ -132,25 +132,25 @@ impl Log {
     }
 
     #[inline]
-    pub fn is_detached(&self, side: Side) -> bool {
-        self.votes.is_detached(side)
+    pub fn is_detached(&self, phase: VotePhase) -> bool {
+        self.votes.is_detached(phase)
     }
 
-    /// Returns whether the followed branch is known to be the accepted one, and to hold the claim of `side`.
+    /// Returns whether the followed branch is known to be the accepted one, and to hold the claim of `phase`.
     #[inline]
-    pub fn can_claim(&self, side: Side) -> bool {
-        !self.is_detached(Side::Accepted) && !self.is_detached(side)
+    pub fn can_claim(&self, phase: VotePhase) -> bool {
+        !self.is_detached(VotePhase::Accepted) && !self.is_detached(phase)
     }
 
-    /// Returns what the node backs of the followed branch on `side`.
+    /// Returns what the node backs of the followed branch on `phase`.
     #[inline]
-    pub fn get_length(&self, side: Side) -> u32 {
-        if self.can_claim(side) { self.votes.ballot.get_length(side) } else { 0 }
+    pub fn get_length(&self, phase: VotePhase) -> u32 {
+        if self.can_claim(phase) { self.votes.ballot.get_length(phase) } else { 0 }
     }
 
     #[inline]
     pub fn get_accepted(&self) -> u32 {
-        self.get_length(Side::Accepted)
+        self.get_length(VotePhase::Accepted)
     }
 
     /// Returns the length of the prefix that is decoded, and final by votes or by a certificate.
@@ -185,7 +185,7 @@ impl Log {
         let lacks_key = matches!(self.get_rejection(), Some(Rejection::Pending(Dependency::Key(_))));
         self.get_confirmed() < self.votes.ballot.get_finalized()
             || (self.get_finalized() < self.votes.lost_certified_length && !lacks_key)
-            || self.is_detached(Side::Accepted)
+            || self.is_detached(VotePhase::Accepted)
     }
 
     /// Returns the length up to which entries need no authorizations, here or at any voter.

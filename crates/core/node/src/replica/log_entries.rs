@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use cowbridge_ledger::Chain;
-use cowbridge_protocol::{BLOCK_LENGTH, Claim, Hash, Segment, SegmentWriter, Side};
+use cowbridge_protocol::{BLOCK_LENGTH, Claim, Hash, Segment, SegmentWriter, VotePhase};
 use serde::{Deserialize, Serialize};
 
 use super::archive_index::ArchiveIndex;
@@ -14,8 +14,9 @@ use super::archiving::ArchivedBlocks;
 pub(crate) struct LogStart {
     /// Those entries. They are whole blocks, and a certified snapshot covers them.
     pub claim: Claim,
-    /// Per side, the shorter prefix that the ballot had backed then. Statements and the guard name it until the next claim.
-    pub backed_claims: [Option<Claim>; Side::COUNT],
+    /// Per phase, the shorter prefix that the ballot had backed then. Statements and the guard name it until the next
+    /// claim.
+    pub backed_claims: [Option<Claim>; VotePhase::COUNT],
 }
 
 #[derive(Default)]

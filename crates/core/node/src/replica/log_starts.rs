@@ -1,6 +1,6 @@
 //! Logs without their earliest entries: those that start from a snapshot, and those that the node has pruned.
 
-use cowbridge_fba::Side;
+use cowbridge_fba::VotePhase;
 use cowbridge_ledger::LogState;
 use cowbridge_protocol::{ChargerId, Claim, ValleyIndex};
 
@@ -19,23 +19,26 @@ impl Replica {
         self.get_start_length(log) == 0 && !self.has_sparse_records()
     }
 
-    /// Returns whether log `id` could still name and recover each claim of its ballot without the hashes before `length`.
+    /// Returns whether log `id` could still name and recover each claim of its ballot without the hashes before
+    /// `length`.
     pub(super) fn can_start_at(&self, id: ChargerId, length: u32) -> bool {
         let (log, ballot) = (self.get_log(id), self.get_log(id).get_ballot());
-        // Any two final prefixes agree. So a ballot that claims nothing else needs only its own hash, which the start keeps.
-        let is_final = ballot.get_backed() == ballot.get_finalized() && !log.is_detached(Side::Accepted);
-        // Likewise after a certificate. A ballot of a certified valley gets no votes, and so stays as it was when applied.
+        // Any two final prefixes agree. So a ballot that claims nothing else needs only its own hash, which the start
+        // keeps.
+        let is_final = ballot.get_backed() == ballot.get_finalized() && !log.is_detached(VotePhase::Accepted);
+        // Likewise after a certificate. A ballot of a certified valley gets no votes, and so stays as it was when
+        // applied.
         let is_certified =
-            ballot.get_backed() <= log.get_finalized() && !Side::ALL.iter().any(|&it| log.is_detached(it));
+            ballot.get_backed() <= log.get_finalized() && !VotePhase::ALL.iter().any(|&it| log.is_detached(it));
         is_final || is_certified || ballot.can_start_from_snapshot(length)
     }
 
     fn describe_start(&self, id: ChargerId, claim: Claim) -> Option<LogStart> {
-        let mut backed_claims = [None; Side::COUNT];
-        for side in Side::ALL {
-            let length = self.get_log(id).get_length(side);
+        let mut backed_claims = [None; VotePhase::COUNT];
+        for phase in VotePhase::ALL {
+            let length = self.get_log(id).get_length(phase);
             if (1..claim.length).contains(&length) {
-                backed_claims[side as usize] = Some(self.get_claim(id, length)?);
+                backed_claims[phase as usize] = Some(self.get_claim(id, length)?);
             }
         }
         self.can_start_at(id, claim.length).then_some(LogStart { claim, backed_claims })

@@ -221,7 +221,8 @@ impl Replica {
         update(&mut self.keyring, &self.directory)
     }
 
-    /// Returns the key of the entry at `sequence`, which is at most the length of a `state` that this node has computed.
+    /// Returns the key of the entry at `sequence`, which is at most the length of a `state` that this node has
+    /// computed.
     #[inline]
     pub fn get_entry_key(&self, state: &LogState, sequence: u32) -> &LedgerKey {
         self.get_entry_coding(state.get_declarations(), sequence).1
@@ -254,8 +255,8 @@ impl Replica {
         self.logs.get(log.to_index()).map_or(0, Log::get_finalized)
     }
 
-    /// Returns how many final entries of `log` are applied to its accounts. The others wait for something that they cite,
-    /// or lie in a valley that the node does not apply.
+    /// Returns how many final entries of `log` are applied to its accounts. The others wait for something that they
+    /// cite, or lie in a valley that the node does not apply.
     pub fn get_applied_length(&self, log: ChargerId) -> u32 {
         self.logs.get(log.to_index()).map_or(0, Log::get_applied)
     }
@@ -524,9 +525,9 @@ impl Replica {
 
     pub(crate) fn apply_public_record(&mut self, record: &Arc<Record>) {
         match self.directory.apply_record(record) {
-            Some(PublicRecord::EnrolCharger { charger, .. } | PublicRecord::EnrolChargerUnderPlan { charger, .. })
-                if self.directory.get_charger(charger).is_some() =>
-            {
+            Some(
+                PublicRecord::EnrollCharger { charger, .. } | PublicRecord::EnrollChargerUnderPlan { charger, .. },
+            ) if self.directory.get_charger(charger).is_some() => {
                 self.extend_logs(self.directory.count_logs());
                 self.mark_dirty(charger);
             }

@@ -1,6 +1,6 @@
 //! Decides whether this release could continue from what another release is about to write.
 
-use cowbridge_protocol::{Directory, Segment, SegmentReader, Side};
+use cowbridge_protocol::{Directory, Segment, SegmentReader, VotePhase};
 use cowbridge_storage::frames::read_next_frame;
 use cowbridge_storage::{Disk, StorageError};
 
@@ -82,11 +82,11 @@ impl<'a> StoreCheck<'a> {
 /// An accept supersedes a tentative claim, and only a stopped ballot can release one.
 fn extends_ballot(old: &GuardedBallot, new: &GuardedBallot) -> bool {
     let (old, new) = (old.ballot, new.ballot);
-    let is_kept = |side| {
-        new.get_length(side).max(new.get_accepted()) >= old.get_length(side)
-            || (side != Side::Accepted && new.is_stopped())
+    let is_kept = |phase| {
+        new.get_length(phase).max(new.get_accepted()) >= old.get_length(phase)
+            || (phase != VotePhase::Accepted && new.is_stopped())
     };
-    Side::ALL.into_iter().all(is_kept)
+    VotePhase::ALL.into_iter().all(is_kept)
         && new.get_finalized() >= old.get_finalized()
         && new.is_stopped() >= old.is_stopped()
         && new.is_sealed() >= old.is_sealed()

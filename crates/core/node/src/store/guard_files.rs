@@ -117,7 +117,7 @@ pub fn load_identity(secure_disk: &dyn Disk) -> Result<Identity, NodeError> {
 
 #[cfg(test)]
 mod tests {
-    use cowbridge_fba::{Ballot, Side};
+    use cowbridge_fba::{Ballot, VotePhase};
     use cowbridge_storage::MemoryDisk;
 
     use super::*;
@@ -136,9 +136,9 @@ mod tests {
     fn assert_guard_fits(validated_log_count: u32, lead: u32) {
         let create_ballot = |log| {
             let (mut ballot, is_validated) = (Ballot::default(), log < validated_log_count);
-            ballot.back(Side::Echoed, 2_000_000 + 2 * lead);
-            ballot.back(Side::Voted, if is_validated { 2_000_000 + 2 * lead } else { 0 });
-            ballot.back(Side::Accepted, 2_000_000 + lead);
+            ballot.extend_claim(VotePhase::Echoed, 2_000_000 + 2 * lead);
+            ballot.extend_claim(VotePhase::Voted, if is_validated { 2_000_000 + 2 * lead } else { 0 });
+            ballot.extend_claim(VotePhase::Accepted, 2_000_000 + lead);
             ballot.finalize(2_000_000);
             ballot.stop();
             GuardedBallot { ballot, fingerprints: [Some([1; _]), Some([2; _]), is_validated.then_some([3; _]), None] }

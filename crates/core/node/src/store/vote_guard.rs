@@ -2,7 +2,7 @@
 
 use cowbridge_fba::PlanId;
 use cowbridge_ledger::ChainAccess;
-use cowbridge_protocol::{ChargerId, Hash, Scope, Side};
+use cowbridge_protocol::{ChargerId, Hash, Scope, VotePhase};
 
 use super::Store;
 use super::guard_files::GuardFile;
@@ -47,8 +47,8 @@ impl Store {
         self.vote_guard.first_open_plans.values().for_each(|&plan| replica.restore_closure(plan));
     }
 
-    /// Returns whether the node once held a closure of `valley` that the replica cannot apply. The closed validators may be
-    /// compromised by now, so the node must not judge that valley's logs.
+    /// Returns whether the node once held a closure of `valley` that the replica cannot apply. The closed validators
+    /// may be compromised by now, so the node must not judge that valley's logs.
     pub fn has_lost_closure(&self, valley: &str, replica: &Replica) -> bool {
         let plans = &self.vote_guard.first_open_plans;
         let is_lost =
@@ -110,10 +110,10 @@ impl Store {
         let is_stale = |&id: &ChargerId| {
             let guarded = &self.vote_guard.ballots[id];
             // A released claim can grow back to its old length, on another branch.
-            let may_be_released = |side: Side| {
-                guarded.ballot.is_stopped() && side.is_releasable() && guarded.fingerprints[side as usize].is_some()
+            let may_be_released = |phase: VotePhase| {
+                guarded.ballot.is_stopped() && phase.is_releasable() && guarded.fingerprints[phase as usize].is_some()
             };
-            guarded.ballot != replica.get_log(id).get_ballot() || Side::ALL.into_iter().any(may_be_released)
+            guarded.ballot != replica.get_log(id).get_ballot() || VotePhase::ALL.into_iter().any(may_be_released)
         };
         let stale_ids = Vec::from_iter(replica.list_log_ids().filter(is_stale));
         let ids = replica.prefetch_logs(stale_ids.iter().copied(), |_, log| ChainAccess::Hash(log.get_accepted()));
@@ -143,21 +143,21 @@ impl Store {
             old.ballot
         );
         let (ballot, mut guarded) = (log.get_ballot(), GuardedBallot { ballot: log.get_ballot(), ..old });
-        for (side, fingerprint) in Side::ALL.into_iter().zip(&mut guarded.fingerprints) {
-            let length = ballot.get_length(side);
-            if !GuardedBallot::has_claim(&ballot, side) {
+        for (phase, fingerprint) in VotePhase::ALL.into_iter().zip(&mut guarded.fingerprints) {
+            let length = ballot.get_length(phase);
+            if !GuardedBallot::has_claim(&ballot, phase) {
                 *fingerprint = None;
-            } else if log.is_detached(side) {
-                *fingerprint = log.get_detached_claim(side);
-            } else if length != old.ballot.get_length(side) || (side.is_releasable() && ballot.is_stopped()) {
+            } else if log.is_detached(phase) {
+                *fingerprint = log.get_detached_claim(phase);
+            } else if length != old.ballot.get_length(phase) || (phase.is_releasable() && ballot.is_stopped()) {
                 *fingerprint = Some(identity.compute_fingerprint(&replica.get_hash(id, length)?));
             }
         }
-        let has_echo = GuardedBallot::has_claim(&ballot, Side::Echoed);
-        if !has_echo || log.can_claim(Side::Echoed) {
-            let (echo_hashes, length) = (&mut self.vote_guard.echo_hashes, ballot.get_length(Side::Echoed));
+        let has_echo = GuardedBallot::has_claim(&ballot, VotePhase::Echoed);
+        if !has_echo || log.can_claim(VotePhase::Echoed) {
+            let (echo_hashes, length) = (&mut self.vote_guard.echo_hashes, ballot.get_length(VotePhase::Echoed));
             // The archive may have lost the block of an unchanged echo.
-            let old_hash = echo_hashes.remove(&id).filter(|_| length == old.ballot.get_length(Side::Echoed));
+            let old_hash = echo_hashes.remove(&id).filter(|_| length == old.ballot.get_length(VotePhase::Echoed));
             let is_eligible = ballot.is_stopped() || replica.list_logs().len() <= MAX_GUARDED_ECHO_COUNT;
             if has_echo && is_eligible && echo_hashes.len() < MAX_GUARDED_ECHO_COUNT {
                 echo_hashes.extend(old_hash.or_else(|| replica.get_hash(id, length)).map(|hash| (id, hash)));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cowbridge_fba::{Ballot, Side};
+use cowbridge_fba::{Ballot, VotePhase};
 use cowbridge_protocol::codec::{Reader, Writer, append_encoding};
 use cowbridge_protocol::{ChargerId, DecodeError, Hash, RecordNumber};
 use cowbridge_storage::{Disk, load_migrated, save_value};
@@ -16,8 +16,8 @@ const VOTE_GUARD_VERSION: u16 = 2;
 /// With at most this many logs, quorums have little slack and every echo's hash is guarded; otherwise only stopped
 /// ones.
 pub(super) const MAX_GUARDED_ECHO_COUNT: usize = 32;
-/// The low bits of an encoded ballot's first number are one per side with a claim, and then these.
-const STOPPED_BIT: usize = Side::COUNT;
+/// The low bits of an encoded ballot's first number are one per phase with a claim, and then these.
+const STOPPED_BIT: usize = VotePhase::COUNT;
 const SEALED_BIT: usize = STOPPED_BIT + 1;
 const FLAG_BITS: usize = SEALED_BIT + 1;
 
@@ -55,21 +55,21 @@ impl GuardFile for VoteGuard {
 #[derive(Clone, Copy, Default, Eq, PartialEq)]
 pub(super) struct GuardedBallot {
     pub ballot: Ballot,
-    /// Indexed by side. Present where [`Self::has_claim`] holds.
-    pub fingerprints: [Option<Fingerprint>; Side::COUNT],
+    /// Indexed by phase. Present where [`Self::has_claim`] holds.
+    pub fingerprints: [Option<Fingerprint>; VotePhase::COUNT],
 }
 
 impl GuardedBallot {
     /// A tentative claim within the accepted prefix adds nothing to it.
-    pub fn has_claim(ballot: &Ballot, side: Side) -> bool {
-        ballot.get_length(side) > if side == Side::Accepted { 0 } else { ballot.get_accepted() }
+    pub fn has_claim(ballot: &Ballot, phase: VotePhase) -> bool {
+        ballot.get_length(phase) > if phase == VotePhase::Accepted { 0 } else { ballot.get_accepted() }
     }
 
     /// Each length is a difference from the final or the accepted one, which keeps a ballot at about 20 bytes however
     /// long the log grows.
-    fn list_encoded_sides() -> impl Iterator<Item = (Side, fn(&Ballot) -> u32)> {
-        let tentative_sides = Side::TENTATIVE.map(|side| (side, Ballot::get_accepted as _));
-        [(Side::Accepted, Ballot::get_finalized as _)].into_iter().chain(tentative_sides)
+    fn list_encoded_phases() -> impl Iterator<Item = (VotePhase, fn(&Ballot) -> u32)> {
+        let tentative_phases = VotePhase::TENTATIVE.map(|phase| (phase, Ballot::get_accepted as _));
+        [(VotePhase::Accepted, Ballot::get_finalized as _)].into_iter().chain(tentative_phases)
     }
 
     fn encode(&self, output: &mut Vec<u8>) {
@@ -79,9 +79,9 @@ impl GuardedBallot {
             output,
             &flags.rfold(u64::from(ballot.get_finalized()), |bits, flag| bits << 1 | u64::from(flag)),
         );
-        for (side, get_base) in Self::list_encoded_sides() {
-            if let Some(fingerprint) = fingerprints[side as usize] {
-                output.write_varint(ballot.get_length(side) - get_base(ballot));
+        for (phase, get_base) in Self::list_encoded_phases() {
+            if let Some(fingerprint) = fingerprints[phase as usize] {
+                output.write_varint(ballot.get_length(phase) - get_base(ballot));
                 output.extend_from_slice(&fingerprint);
             }
         }
@@ -89,12 +89,12 @@ impl GuardedBallot {
 
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (bits, Self { mut ballot, mut fingerprints }) = (reader.read_value::<u64>()?, Self::default());
-        ballot.back(Side::Accepted, (bits >> FLAG_BITS) as u32);
+        ballot.extend_claim(VotePhase::Accepted, (bits >> FLAG_BITS) as u32);
         ballot.finalize(u32::MAX);
-        for (side, get_base) in Self::list_encoded_sides() {
-            let claim: Option<(u32, _)> = (bits >> side as u8 & 1 == 1).then(|| reader.read_value()).transpose()?;
-            ballot.back(side, claim.map_or(0, |(lead, _)| get_base(&ballot) + lead));
-            fingerprints[side as usize] = claim.map(|(_, fingerprint)| fingerprint);
+        for (phase, get_base) in Self::list_encoded_phases() {
+            let claim: Option<(u32, _)> = (bits >> phase as u8 & 1 == 1).then(|| reader.read_value()).transpose()?;
+            ballot.extend_claim(phase, claim.map_or(0, |(lead, _)| get_base(&ballot) + lead));
+            fingerprints[phase as usize] = claim.map(|(_, fingerprint)| fingerprint);
         }
         if bits >> STOPPED_BIT & 1 == 1 {
             ballot.stop();
@@ -141,14 +141,15 @@ struct BallotV1 {
 impl From<BallotV1> for GuardedBallot {
     fn from(BallotV1 { finalized, accepted_lead, accepted, echo }: BallotV1) -> Self {
         let Self { mut ballot, mut fingerprints } = Self::default();
-        ballot.back(Side::Accepted, finalized + (accepted_lead >> 1));
+        ballot.extend_claim(VotePhase::Accepted, finalized + (accepted_lead >> 1));
         ballot.finalize(finalized);
-        ballot.back(Side::Echoed, echo.map_or(0, |(lead, _)| ballot.get_accepted() + lead));
+        ballot.extend_claim(VotePhase::Echoed, echo.map_or(0, |(lead, _)| ballot.get_accepted() + lead));
         if accepted_lead & 1 == 1 {
             ballot.stop();
         }
-        fingerprints[Side::Accepted as usize] = Self::has_claim(&ballot, Side::Accepted).then_some(accepted.0);
-        fingerprints[Side::Echoed as usize] = echo.map(|(_, fingerprint)| fingerprint.0);
+        fingerprints[VotePhase::Accepted as usize] =
+            Self::has_claim(&ballot, VotePhase::Accepted).then_some(accepted.0);
+        fingerprints[VotePhase::Echoed as usize] = echo.map(|(_, fingerprint)| fingerprint.0);
         Self { ballot, fingerprints }
     }
 }

@@ -1,4 +1,4 @@
-//! The prefix codes of ledger format 2. See `journal/log-encoding.md` for their choice.
+//! The prefix codes of ledger format 2. See `journal/decisions/gossip/log-encoding.md` for their choice.
 
 use super::fields::{Context, ENERGY_UNITS_WH, Energy, FieldReader, FieldWriter, Flag, KINDS, Kind, Number};
 use crate::DecodeError;

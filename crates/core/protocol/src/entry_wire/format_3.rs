@@ -1,15 +1,15 @@
 //! The distributions of ledger format 3. They are part of the format, so a release cannot change them.
 //!
 //! They lie between those of the reference workloads, and keep weight for what grows with the ledger's age. See
-//! `journal/entropy-coding.md`.
+//! `journal/decisions/gossip/entropy-coding.md`.
 
 use super::fields::{Context, Energy, FieldReader, FieldWriter, Flag, KINDS, Kind, Number};
 use crate::DecodeError;
 use crate::ans::{AnsReader, AnsWriter, Distribution, NumberDistribution};
 use crate::stream_item::LENGTH_BITS;
 
-/// The symbols of a kind. The end of the entry is symbol 0, so an exhausted input ends the entry. The symbol after these
-/// stands for any other kind, whose index in [`KINDS`] follows.
+/// The symbols of a kind. The end of the entry is symbol 0, so an exhausted input ends the entry. The symbol after
+/// these stands for any other kind, whose index in [`KINDS`] follows.
 const COMMON_KINDS: [Option<Kind>; 10] = [
     None,
     Some(Kind::Close),

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use cowbridge_fba::QuorumSet;
 
 use super::header::{read_quorum_set, write_logs, write_quorum_set};
-use super::section::{Digest, Masks, Sides, compute_digest};
+use super::section::{Digest, Masks, VotePhases, compute_digest};
 use super::{
     MAX_SECTION_COUNT, MAX_SECTION_LOG_COUNT, MAX_STATEMENT_BYTES, Preamble, SHORT_SALT_BYTES, SIGNATURE_BYTES,
     VERSION_3_FLAG, allows_implied_lead, compute_body_digest,
 };
 use crate::codec::{Reader, encode};
-use crate::{ChargerId, Claim, Claims, DecodeError, Directory, Extensions, Hash, Scope, SecretKey, Side, Statement};
+use crate::{
+    ChargerId, Claim, Claims, DecodeError, Directory, Extensions, Hash, Scope, SecretKey, Statement, VotePhase,
+};
 
 /// The most entries by which a signer lets an echo lead an implied vote. It leaves 15 kB for the statement itself.
 const MAX_IMPLIED_LEAD: u32 = 384;
@@ -31,13 +33,13 @@ pub struct LogClaims {
 
 impl LogClaims {
     /// Leaves out an empty prefix, and a tentative claim that does not exceed the accepted length.
-    fn get_claim(&self, side: Side) -> Option<Claim> {
-        let floor = if side == Side::Accepted { 0 } else { self.get_length(Side::Accepted) };
-        self.claims[side as usize].filter(|claim| claim.length > floor)
+    fn get_claim(&self, phase: VotePhase) -> Option<Claim> {
+        let floor = if phase == VotePhase::Accepted { 0 } else { self.get_length(VotePhase::Accepted) };
+        self.claims[phase as usize].filter(|claim| claim.length > floor)
     }
 
-    fn get_length(&self, side: Side) -> u32 {
-        self.claims[side as usize].map_or(0, |claim| claim.length)
+    fn get_length(&self, phase: VotePhase) -> u32 {
+        self.claims[phase as usize].map_or(0, |claim| claim.length)
     }
 }
 
@@ -60,19 +62,19 @@ pub struct StatementDraft<'a> {
     pub sections: Vec<SectionDraft<'a>>,
 }
 
-fn find_claimed_sides(logs: &[LogClaims]) -> Sides {
-    let sides = Side::ALL.into_iter().filter(|&side| logs.iter().any(|log| log.get_claim(side).is_some()));
-    sides.fold(Sides::REQUIRED, Sides::with_side)
+fn find_claimed_phases(logs: &[LogClaims]) -> VotePhases {
+    let phases = VotePhase::ALL.into_iter().filter(|&phase| logs.iter().any(|log| log.get_claim(phase).is_some()));
+    phases.fold(VotePhases::REQUIRED, VotePhases::with_phase)
 }
 
 /// Returns whether there are votes outside the singles, and an echo leads each by at most `max_lead` entries.
 fn can_imply_votes(logs: &[LogClaims], max_lead: u32) -> bool {
-    let mut votes = logs.iter().filter(|log| !log.is_single && log.get_claim(Side::Voted).is_some()).peekable();
-    let find_lead = |log: &LogClaims| log.get_length(Side::Echoed).checked_sub(log.get_length(Side::Voted));
+    let mut votes = logs.iter().filter(|log| !log.is_single && log.get_claim(VotePhase::Voted).is_some()).peekable();
+    let find_lead = |log: &LogClaims| log.get_length(VotePhase::Echoed).checked_sub(log.get_length(VotePhase::Voted));
     votes.peek().is_some() && votes.all(|log| find_lead(log).is_some_and(|lead| lead <= max_lead))
 }
 
-/// Appends one section. `get_digest` is called for each side that has claims outside the singles. Only the
+/// Appends one section. `get_digest` is called for each phase that has claims outside the singles. Only the
 /// conversion of version 1 statements clears `is_version_3`.
 pub(super) fn write_section(
     output: &mut Vec<u8>,
@@ -80,18 +82,18 @@ pub(super) fn write_section(
     logs: &[LogClaims],
     is_version_3: bool,
     max_implied_lead: u32,
-    mut get_digest: impl FnMut(Side, &[Hash]) -> Digest,
+    mut get_digest: impl FnMut(VotePhase, &[Hash]) -> Digest,
 ) {
     let mut header = Vec::new();
     write_logs(&mut header, &Vec::from_iter(logs.iter().map(|claims| claims.log)));
     write_quorum_set(&mut header, quorum_set);
     output.extend((header.len() as u16).to_le_bytes());
     output.extend(header);
-    let sides = find_claimed_sides(logs);
-    let sides = if can_imply_votes(logs, max_implied_lead) { sides.with_implied_votes() } else { sides };
-    output.extend(is_version_3.then_some(sides.get_optional_flags()));
-    for side in sides.list_sides() {
-        let lengths = logs.iter().map(|log| log.get_length(Side::Accepted).max(log.get_length(side)));
+    let phases = find_claimed_phases(logs);
+    let phases = if can_imply_votes(logs, max_implied_lead) { phases.with_implied_votes() } else { phases };
+    output.extend(is_version_3.then_some(phases.get_optional_flags()));
+    for phase in phases.list_phases() {
+        let lengths = logs.iter().map(|log| log.get_length(VotePhase::Accepted).max(log.get_length(phase)));
         output.extend(lengths.flat_map(u32::to_le_bytes));
     }
     let build_mask =
@@ -99,13 +101,13 @@ pub(super) fn write_section(
     let (stopped, single) = (build_mask(|log| log.is_stopped), build_mask(|log| log.is_single));
     Masks { stopped, single, sealed: build_mask(|log| log.is_sealed) }.write(output, is_version_3);
     for log in logs.iter().filter(|log| log.is_single) {
-        Side::ALL.iter().filter_map(|&side| log.get_claim(side)).for_each(|claim| output.extend(claim.hash));
+        VotePhase::ALL.iter().filter_map(|&phase| log.get_claim(phase)).for_each(|claim| output.extend(claim.hash));
     }
-    for side in Side::ALL.into_iter().filter(|&side| sides.find_binding_side(side) == side) {
+    for phase in VotePhase::ALL.into_iter().filter(|&phase| phases.find_binding_phase(phase) == phase) {
         let mut hashes = Vec::with_capacity(logs.len());
-        hashes.extend(logs.iter().filter(|log| !log.is_single).filter_map(|log| Some(log.get_claim(side)?.hash)));
+        hashes.extend(logs.iter().filter(|log| !log.is_single).filter_map(|log| Some(log.get_claim(phase)?.hash)));
         if !hashes.is_empty() {
-            output.extend(get_digest(side, &hashes));
+            output.extend(get_digest(phase, &hashes));
         }
     }
 }
@@ -117,7 +119,7 @@ fn encode_body(preamble: &mut Preamble, sections: &[(&QuorumSet, &[LogClaims])],
     let (mut output, max_bytes) = (Vec::new(), MAX_STATEMENT_BYTES - SIGNATURE_BYTES - encode(preamble).len());
     for (index, (quorum_set, logs)) in sections.iter().enumerate() {
         let (old_length, salt) = (output.len(), &preamble.salt);
-        let get_digest = |side, hashes: &[Hash]| compute_digest(salt, index, side, hashes);
+        let get_digest = |phase, hashes: &[Hash]| compute_digest(salt, index, phase, hashes);
         write_section(&mut output, quorum_set, logs, true, max_implied_lead, get_digest);
         if output.len() > max_bytes {
             output.truncate(old_length);

@@ -2,12 +2,12 @@
 //! signature is all that vouches for this coding.
 //!
 //! The validators of a valley sign sections with the same header, and learn each log from the same few heads. So a
-//! section refers to an earlier header, and codes each of its *frontiers* (the lengths of one side)
+//! section refers to an earlier header, and codes each of its *frontiers* (the lengths of one phase)
 //! as the difference from an earlier frontier under that header.
 
 use super::header::read_logs;
 use super::rice::{LengthRanges, apply_distances, write_distances};
-use super::section::{Digest, Length, Masks, Section, Sides, list_indexes};
+use super::section::{Digest, Length, Masks, Section, VotePhases, list_indexes};
 use super::{MAX_SECTION_LOG_COUNT, Preamble, SHORT_SALT_BYTES, SIGNATURE_BYTES, VERSION_3_FLAG};
 use crate::bits::{BitReader, BitWriter, NumberCode};
 use crate::codec::{Reader, Writer, append_encoding, require_range};
@@ -297,7 +297,7 @@ fn write_frontiers<'a, const N: usize>(
     }
     // An array in memory keeps the compiler from splitting the vectors into scalars.
     let lane_masks = std::hint::black_box(&lane_masks);
-    for index in 0..section.get_sides().count_frontiers() {
+    for index in 0..section.get_phases().count_frontiers() {
         let (frontier, mut sum) = (get_lanes::<N>(section.get_padded_frontier(index)), 0_i32);
         for lane in 0..N {
             sum = sum.wrapping_add(i32::from_le_bytes(frontier[lane]) & lane_masks[lane]);
@@ -342,8 +342,8 @@ impl<'a> StatementEncoder<'a> {
         self.encode_with_density(statement, false)
     }
 
-    /// Like [`Self::encode_statement`]. With `is_dense`, a usual statement of version 3 takes about a tenth fewer bytes,
-    /// and 1.7 times as long to encode and to decode.
+    /// Like [`Self::encode_statement`]. With `is_dense`, a usual statement of version 3 takes about a tenth fewer
+    /// bytes, and 1.7 times as long to encode and to decode.
     pub fn encode_with_density(&mut self, statement: &'a Statement, is_dense: bool) -> Option<Vec<u8>> {
         if statement.v1_bytes.is_some() {
             return None;
@@ -391,7 +391,7 @@ impl<'a> StatementEncoder<'a> {
         });
         let sent = &mut self.headers.0[index];
         if is_version_3 {
-            bits.write_bits(section.get_sides().get_optional_flags().into(), Sides::OPTIONAL_COUNT);
+            bits.write_bits(section.get_phases().get_optional_flags().into(), VotePhases::OPTIONAL_COUNT);
         }
         match section.list_logs().len().div_ceil(CHUNK_LENGTH) {
             1 => write_frontiers::<CHUNK_LENGTH>(&mut sent.frontiers, section, is_dense, bits),
@@ -497,13 +497,14 @@ impl StatementDecoder {
         let received = &mut self.0.0[index];
         output.extend((received.header.len() as u16).to_le_bytes());
         output.extend(&received.header);
-        let flags = is_version_3.then(|| bits.read_bits(Sides::OPTIONAL_COUNT)).transpose()?.map(|flags| flags as u8);
+        let flags =
+            is_version_3.then(|| bits.read_bits(VotePhases::OPTIONAL_COUNT)).transpose()?.map(|flags| flags as u8);
         output.extend(flags);
-        let (sides, frontiers_offset) = (Sides::from_optional_flags(flags.unwrap_or(0))?, output.len());
-        (0..sides.count_frontiers()).try_for_each(|_| received.read_frontier(is_dense, bits, output))?;
+        let (phases, frontiers_offset) = (VotePhases::from_optional_flags(flags.unwrap_or(0))?, output.len());
+        (0..phases.count_frontiers()).try_for_each(|_| received.read_frontier(is_dense, bits, output))?;
         let masks = if bits.read_flag()? { Masks::read(bytes, is_version_3)? } else { Masks::default() };
         let (hash_count, has_digests) =
-            masks.count_commitments(sides, output[frontiers_offset..].as_chunks().0, received.log_count);
+            masks.count_commitments(phases, output[frontiers_offset..].as_chunks().0, received.log_count);
         masks.write(output, is_version_3);
         for _ in 0..hash_count {
             let index = match received.hashes.read_reference(bits)? {

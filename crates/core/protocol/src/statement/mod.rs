@@ -1,8 +1,9 @@
 //! A voter's signed position on the logs that it validates.
 //!
 //! A statement consists of sections, each with the signer's quorum set for up to [`MAX_SECTION_LOG_COUNT`] logs of one
-//! valley and a length per log and side. One digest per side binds a section's lengths to content, so a receiver can count
-//! them once it holds those logs that far. Logs that would hold their section back are listed singly, with full hashes.
+//! valley and a length per log and phase. One digest per phase binds a section's lengths to content, so a receiver can
+//! count them once it holds those logs that far. Logs that would hold their section back are listed singly, with full
+//! hashes.
 
 mod draft;
 mod flight;
@@ -15,7 +16,7 @@ mod verification;
 
 use std::sync::Arc;
 
-pub use cowbridge_fba::Side;
+pub use cowbridge_fba::VotePhase;
 use serde::{Deserialize, Serialize};
 
 pub use self::draft::{LogClaims, SectionDraft, StatementDraft};
@@ -31,8 +32,8 @@ use crate::{ChargerId, DecodeError, Directory, Extensions, Hash, Signable, Signa
 
 pub const MAX_SECTION_LOG_COUNT: usize = 64;
 const MAX_SECTION_COUNT: usize = 2_048;
-/// Enough for about 6,000 logs; see [`Statement::sign`]. Two statements fit into the message of one proof. A proof opens
-/// an implied vote with the entries up to its echo, so the longest such path counts towards this limit.
+/// Enough for about 6,000 logs; see [`Statement::sign`]. Two statements fit into the message of one proof. A proof
+/// opens an implied vote with the entries up to its echo, so the longest such path counts towards this limit.
 const MAX_STATEMENT_BYTES: usize = 112 * 1_024;
 const SIGNATURE_BYTES: usize = 64;
 /// A search for a collision is then useful with a probability of 2^-64 per statement.
@@ -60,12 +61,12 @@ pub struct Claim {
     pub hash: Hash,
 }
 
-/// Indexed by [`Side`].
-pub type Claims = [Option<Claim>; Side::COUNT];
+/// Indexed by [`VotePhase`].
+pub type Claims = [Option<Claim>; VotePhase::COUNT];
 
 /// A log that is outside its section's digests.
 #[derive(Clone, Debug, Eq, PartialEq)]
-pub struct Single {
+pub struct ExplicitClaim {
     pub log: ChargerId,
     pub claims: Claims,
 }
@@ -122,7 +123,7 @@ pub struct Statement {
     sections: Box<[SectionLayout]>,
     /// Those of all sections, in their order. No log occurs twice.
     logs: Box<[ChargerId]>,
-    singles: Box<[Single]>,
+    singles: Box<[ExplicitClaim]>,
 }
 
 #[derive(Serialize)]
@@ -249,11 +250,12 @@ impl Statement {
     }
 
     /// Returns the claimed length of a log, or 0.
-    pub fn get_length(&self, log: ChargerId, side: Side) -> u32 {
-        self.find_section(log).map_or(0, |(section, index)| section.get_length(index, side))
+    pub fn get_length(&self, log: ChargerId, phase: VotePhase) -> u32 {
+        self.find_section(log).map_or(0, |(section, index)| section.get_length(index, phase))
     }
 
-    /// Returns whether the signer will never again echo an entry of `log`. The echo in this statement is then its last one.
+    /// Returns whether the signer will never again echo an entry of `log`. The echo in this statement is then its last
+    /// one.
     pub fn has_stopped(&self, log: ChargerId) -> bool {
         self.find_section(log).is_some_and(|(section, index)| section.is_stopped(index))
     }
@@ -269,21 +271,22 @@ impl Statement {
         self.find_section(log).is_some_and(|(section, index)| section.get_masks().sealed >> index & 1 == 1)
     }
 
-    pub fn list_singles(&self) -> &[Single] {
+    pub fn list_singles(&self) -> &[ExplicitClaim] {
         &self.singles
     }
 
-    pub fn find_single(&self, log: ChargerId) -> Option<&Single> {
+    pub fn find_single(&self, log: ChargerId) -> Option<&ExplicitClaim> {
         self.singles.iter().find(|single| single.log == log)
     }
 
-    /// Returns the signer's claim on `log`. A log that is not listed singly needs the `opening` of its section's digest.
-    pub fn open_claim(&self, log: ChargerId, side: Side, opening: &[Hash]) -> Option<Claim> {
+    /// Returns the signer's claim on `log`. A log that is not listed singly needs the `opening` of its section's
+    /// digest.
+    pub fn open_claim(&self, log: ChargerId, phase: VotePhase, opening: &[Hash]) -> Option<Claim> {
         if let Some(single) = self.find_single(log) {
-            return single.claims[side as usize];
+            return single.claims[phase as usize];
         }
         let (section, _) = self.find_section(log)?;
-        let ((_, length), &hash) = section.list_digested(side).zip(opening).find(|((other, _), _)| *other == log)?;
-        section.matches_digest(side, opening).then_some(Claim { length, hash })
+        let ((_, length), &hash) = section.list_digested(phase).zip(opening).find(|((other, _), _)| *other == log)?;
+        section.matches_digest(phase, opening).then_some(Claim { length, hash })
     }
 }

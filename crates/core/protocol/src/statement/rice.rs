@@ -1,7 +1,7 @@
 //! Codes the differences between two frontiers in the dense coding of a statement.
 //!
 //! The busiest log of a valley grows a hundred times as fast as the quietest. So each log has a Rice code of its own,
-//! scaled by the range of its lengths in the flight so far. See `journal/entropy-coding.md`.
+//! scaled by the range of its lengths in the flight so far. See `journal/decisions/gossip/entropy-coding.md`.
 
 use super::MAX_SECTION_LOG_COUNT;
 use super::section::{Length, list_indexes};

@@ -7,7 +7,7 @@ use cowbridge_fba::QuorumSet;
 use super::header::{read_logs, read_quorum_set};
 use crate::codec::{Reader, append_encoding, require_range};
 use crate::crypto::truncate_hash;
-use crate::{ChargerId, Claim, DecodeError, Hash, Side, Single, Statement};
+use crate::{ChargerId, Claim, DecodeError, ExplicitClaim, Hash, Statement, VotePhase};
 
 const MAX_LENGTH: u32 = i32::MAX as u32;
 /// Covers an accepted length of 65,535 and a vote that leads it by 255.
@@ -17,65 +17,65 @@ pub(super) type Digest = [u8; 16];
 /// A log's length as it is signed: little-endian.
 pub(super) type Length = [u8; 4];
 
-/// The sides that a section has a frontier for, with one bit per side. A *frontier* has a length per log: the accepted
-/// one, or the greater of that and the side's own. The next bit is [`Self::IMPLIED_VOTES`].
+/// The phases that a section has a frontier for, with one bit per phase. A *frontier* has a length per log: the
+/// accepted one, or the greater of that and the phase's own. The next bit is [`Self::IMPLIED_VOTES`].
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(super) struct Sides(u8);
+pub(super) struct VotePhases(u8);
 
-impl Sides {
+impl VotePhases {
     /// Those of every section.
-    pub const REQUIRED: Self = Self(1 << Side::Echoed as u8 | 1 << Side::Accepted as u8);
+    pub const REQUIRED: Self = Self(1 << VotePhase::Echoed as u8 | 1 << VotePhase::Accepted as u8);
     pub const OPTIONAL_COUNT: u32 = 3;
     /// The votes outside the singles are prefixes of the echoes, so they need no digest of their own.
-    const IMPLIED_VOTES: u8 = 1 << Side::COUNT;
+    const IMPLIED_VOTES: u8 = 1 << VotePhase::COUNT;
 
     /// `flags` has a bit for votes, one for ratifications, and one for implied votes.
     pub fn from_optional_flags(flags: u8) -> Result<Self, DecodeError> {
         require_range(flags >> Self::OPTIONAL_COUNT == 0, "side_flags", flags)?;
-        Ok(Self(Self::REQUIRED.0 | flags << Side::Voted as u8))
+        Ok(Self(Self::REQUIRED.0 | flags << VotePhase::Voted as u8))
     }
 
     pub fn get_optional_flags(self) -> u8 {
-        self.0 >> Side::Voted as u8
+        self.0 >> VotePhase::Voted as u8
     }
 
-    pub fn with_side(self, side: Side) -> Self {
-        Self(self.0 | 1 << side as u8)
+    pub fn with_phase(self, phase: VotePhase) -> Self {
+        Self(self.0 | 1 << phase as u8)
     }
 
     pub fn with_implied_votes(self) -> Self {
         Self(self.0 | Self::IMPLIED_VOTES)
     }
 
-    /// See [`Section::find_binding_side`].
+    /// See [`Section::find_binding_phase`].
     #[inline]
-    pub fn find_binding_side(self, side: Side) -> Side {
-        if side == Side::Voted && self.0 & Self::IMPLIED_VOTES != 0 { Side::Echoed } else { side }
+    pub fn find_binding_phase(self, phase: VotePhase) -> VotePhase {
+        if phase == VotePhase::Voted && self.0 & Self::IMPLIED_VOTES != 0 { VotePhase::Echoed } else { phase }
     }
 
     pub fn count_frontiers(self) -> usize {
         (self.0 & !Self::IMPLIED_VOTES).count_ones() as usize
     }
 
-    /// The accepted frontier comes first, and stands for each side without its own.
+    /// The accepted frontier comes first, and stands for each phase without its own.
     #[inline]
-    fn find_frontier_index(self, side: Side) -> usize {
-        match side {
-            Side::Accepted => 0,
-            Side::Echoed => 1,
-            _ if self.0 >> side as u8 & 1 == 0 => 0,
-            _ => (self.0 & ((1 << side as u8) - 1)).count_ones() as usize,
+    fn find_frontier_index(self, phase: VotePhase) -> usize {
+        match phase {
+            VotePhase::Accepted => 0,
+            VotePhase::Echoed => 1,
+            _ if self.0 >> phase as u8 & 1 == 0 => 0,
+            _ => (self.0 & ((1 << phase as u8) - 1)).count_ones() as usize,
         }
     }
 
-    /// Lists the sides in the order of their frontiers.
-    pub fn list_sides(self) -> impl Iterator<Item = Side> {
-        [Side::Accepted].into_iter().chain(Side::TENTATIVE).filter(move |&side| self.has_side(side))
+    /// Lists the phases in the order of their frontiers.
+    pub fn list_phases(self) -> impl Iterator<Item = VotePhase> {
+        [VotePhase::Accepted].into_iter().chain(VotePhase::TENTATIVE).filter(move |&phase| self.has_phase(phase))
     }
 
     #[inline]
-    fn has_side(self, side: Side) -> bool {
-        self.0 >> side as u8 & 1 == 1
+    fn has_phase(self, phase: VotePhase) -> bool {
+        self.0 >> phase as u8 & 1 == 1
     }
 }
 
@@ -113,22 +113,22 @@ impl Masks {
         Ok(Self { stopped: read_mask()?, single: read_mask()?, sealed: if is_version_3 { read_mask()? } else { 0 } })
     }
 
-    /// Returns the number of hashes of singles, and the sides with a digest, that follow `frontiers`.
+    /// Returns the number of hashes of singles, and the phases with a digest, that follow `frontiers`.
     #[inline]
     pub fn count_commitments(
         self,
-        sides: Sides,
+        phases: VotePhases,
         frontiers: &[Length],
         log_count: usize,
-    ) -> (usize, [bool; Side::COUNT]) {
-        let (mut hash_count, mut has_digests) = (0, [false; Side::COUNT]);
-        for side in Side::ALL.into_iter().filter(|&side| sides.has_side(side)) {
-            let frontier = &frontiers[sides.find_frontier_index(side) * log_count..][..log_count];
+    ) -> (usize, [bool; VotePhase::COUNT]) {
+        let (mut hash_count, mut has_digests) = (0, [false; VotePhase::COUNT]);
+        for phase in VotePhase::ALL.into_iter().filter(|&phase| phases.has_phase(phase)) {
+            let frontier = &frontiers[phases.find_frontier_index(phase) * log_count..][..log_count];
             let is_claim = |&index: &usize| {
-                select_length(side, u32::from_le_bytes(frontiers[index]), u32::from_le_bytes(frontier[index])) > 0
+                select_length(phase, u32::from_le_bytes(frontiers[index]), u32::from_le_bytes(frontier[index])) > 0
             };
             hash_count += list_indexes(self.single).take_while(|&index| index < log_count).filter(is_claim).count();
-            has_digests[side as usize] = sides.find_binding_side(side) == side
+            has_digests[phase as usize] = phases.find_binding_phase(phase) == phase
                 && (0..log_count).any(|index| is_claim(&index) && !self.is_single(index));
         }
         (hash_count, has_digests)
@@ -142,12 +142,12 @@ pub(super) struct SectionLayout {
     header: Range<u32>,
     quorum_set_offset: u32,
     frontiers_offset: u32,
-    sides: Sides,
+    phases: VotePhases,
     logs: Range<u32>,
     singles: Range<u32>,
     masks: Masks,
-    /// Indexed by side. `None` if it would cover no claim.
-    digests: [Option<Digest>; Side::COUNT],
+    /// Indexed by phase. `None` if it would cover no claim.
+    digests: [Option<Digest>; VotePhase::COUNT],
     /// The estimated number of bytes by which a flight compresses the lengths.
     pub saved_bytes: u16,
     /// The most entries by which an echo leads its implied vote. It saturates.
@@ -170,8 +170,8 @@ fn slice<'a, T>(items: &'a [T], range: &Range<u32>) -> &'a [T] {
 
 /// A tentative length that does not exceed the accepted length is no claim.
 #[inline]
-fn select_length(side: Side, accepted: u32, backed: u32) -> u32 {
-    if side == Side::Accepted || backed > accepted { backed } else { 0 }
+fn select_length(phase: VotePhase, accepted: u32, backed: u32) -> u32 {
+    if phase == VotePhase::Accepted || backed > accepted { backed } else { 0 }
 }
 
 /// A flight codes usual lengths in about one byte per log. Wider ones may be random padding, so they count in full.
@@ -185,11 +185,11 @@ fn estimate_length_bytes(accepted: &[u32], tentative_frontiers: &[u32]) -> usize
     accepted.len() * if is_usual { 1 } else { (accepted_bits + lead_bits.sum::<u32>()).div_ceil(8) as usize }
 }
 
-pub(super) fn compute_digest(salt: &[u8; 16], section_index: usize, side: Side, hashes: &[Hash]) -> Digest {
+pub(super) fn compute_digest(salt: &[u8; 16], section_index: usize, phase: VotePhase, hashes: &[Hash]) -> Digest {
     let mut key = [0; 32];
     key[..16].copy_from_slice(salt);
-    key[16..20].copy_from_slice(&(section_index as u32 * 2 + side as u32 % 2).to_le_bytes());
-    key[20] = side as u8 / 2;
+    key[16..20].copy_from_slice(&(section_index as u32 * 2 + phase as u32 % 2).to_le_bytes());
+    key[20] = phase as u8 / 2;
     truncate_hash(blake3::keyed_hash(&key, hashes.as_flattened()))
 }
 
@@ -200,7 +200,7 @@ impl SectionLayout {
         byte_count: usize,
         is_version_3: bool,
         logs: &mut Vec<ChargerId>,
-        singles: &mut Vec<Single>,
+        singles: &mut Vec<ExplicitClaim>,
     ) -> Result<Self, DecodeError> {
         let (first_log, first_single, header_length) =
             (logs.len(), singles.len(), u32::from(u16::from_le_bytes(reader.read_array()?)));
@@ -208,9 +208,10 @@ impl SectionLayout {
         let header_end = (byte_count - reader.get_rest().len()) as u32;
         read_logs(&mut header, logs)?;
         let log_count = logs.len() - first_log;
-        let sides = if is_version_3 { Sides::from_optional_flags(reader.read_value()?)? } else { Sides::REQUIRED };
+        let phases =
+            if is_version_3 { VotePhases::from_optional_flags(reader.read_value()?)? } else { VotePhases::REQUIRED };
         let frontiers_offset = (byte_count - reader.get_rest().len()) as u32;
-        let (words, _) = reader.read_bytes(sides.count_frontiers() * log_count * size_of::<u32>())?.as_chunks();
+        let (words, _) = reader.read_bytes(phases.count_frontiers() * log_count * size_of::<u32>())?.as_chunks();
         let lengths = Vec::from_iter(words.iter().copied().map(u32::from_le_bytes));
         let get_frontier = |index: usize| &lengths[index * log_count..][..log_count];
         let (accepted, tentative_frontiers) = lengths.split_at(log_count);
@@ -220,33 +221,34 @@ impl SectionLayout {
         let masks = Masks::read(reader, is_version_3)?;
         let union = masks.single | masks.stopped | masks.sealed;
         require_range(union.unbounded_shr(log_count as u32) == 0, "log_mask", union)?;
-        let [voted, binding] = [Side::Voted, sides.find_binding_side(Side::Voted)]
-            .map(|side| get_frontier(sides.find_frontier_index(side)));
+        let [voted, binding] = [VotePhase::Voted, phases.find_binding_phase(VotePhase::Voted)]
+            .map(|phase| get_frontier(phases.find_frontier_index(phase)));
         let mut implied_lead = 0;
         for index in (0..log_count).filter(|&index| !masks.is_single(index) && voted[index] > accepted[index]) {
             require_range(voted[index] <= binding[index], "implied_vote_length", voted[index])?;
             implied_lead = implied_lead.max(binding[index] - voted[index]);
         }
         for index in (0..log_count).filter(|&index| masks.is_single(index)) {
-            let mut claims = [None; Side::COUNT];
-            for side in Side::ALL {
-                let length = select_length(side, accepted[index], get_frontier(sides.find_frontier_index(side))[index]);
+            let mut claims = [None; VotePhase::COUNT];
+            for phase in VotePhase::ALL {
+                let length =
+                    select_length(phase, accepted[index], get_frontier(phases.find_frontier_index(phase))[index]);
                 if length > 0 {
-                    claims[side as usize] = Some(Claim { length, hash: reader.read_array()? });
+                    claims[phase as usize] = Some(Claim { length, hash: reader.read_array()? });
                 }
             }
-            singles.push(Single { log: logs[first_log + index], claims });
+            singles.push(ExplicitClaim { log: logs[first_log + index], claims });
         }
         let saved_bytes = (size_of_val(words) - estimate_length_bytes(accepted, tentative_frontiers)) as u16;
-        let mut digests = [None; Side::COUNT];
-        for (digest, has_digest) in digests.iter_mut().zip(masks.count_commitments(sides, words, log_count).1) {
+        let mut digests = [None; VotePhase::COUNT];
+        for (digest, has_digest) in digests.iter_mut().zip(masks.count_commitments(phases, words, log_count).1) {
             *digest = has_digest.then(|| reader.read_array()).transpose()?;
         }
         Ok(Self {
             header: header_end - header_length..header_end,
             quorum_set_offset: header_end - header.get_rest().len() as u32,
             frontiers_offset,
-            sides,
+            phases,
             logs: first_log as u32..logs.len() as u32,
             singles: first_single as u32..singles.len() as u32,
             masks,
@@ -274,7 +276,7 @@ impl<'a> Section<'a> {
         slice(&self.statement.logs, &self.layout.logs).iter().copied()
     }
 
-    pub fn list_singles(self) -> &'a [Single] {
+    pub fn list_singles(self) -> &'a [ExplicitClaim] {
         slice(&self.statement.singles, &self.layout.singles)
     }
 
@@ -289,33 +291,33 @@ impl<'a> Section<'a> {
 
     /// Returns each log with its claimed length, which is 0 for no claim. Singles are included.
     #[inline]
-    pub fn list_lengths(self, side: Side) -> impl Iterator<Item = (ChargerId, u32)> + 'a {
-        let [accepted, backed] = [Side::Accepted, side]
-            .map(|side| self.get_frontier(side))
+    pub fn list_lengths(self, phase: VotePhase) -> impl Iterator<Item = (ChargerId, u32)> + 'a {
+        let [accepted, backed] = [VotePhase::Accepted, phase]
+            .map(|phase| self.get_frontier(phase))
             .map(|words| words.iter().copied().map(u32::from_le_bytes));
-        self.list_logs().zip(accepted.zip(backed).map(move |(accepted, backed)| select_length(side, accepted, backed)))
+        self.list_logs().zip(accepted.zip(backed).map(move |(accepted, backed)| select_length(phase, accepted, backed)))
     }
 
-    /// Returns the side whose digest binds the claims of `side`. A hash covers every shorter prefix, so the digest of
+    /// Returns the phase whose digest binds the claims of `phase`. A hash covers every shorter prefix, so the digest of
     /// the echoes usually binds the votes too.
     #[inline]
-    pub fn find_binding_side(self, side: Side) -> Side {
-        self.layout.sides.find_binding_side(side)
+    pub fn find_binding_phase(self, phase: VotePhase) -> VotePhase {
+        self.layout.phases.find_binding_phase(phase)
     }
 
-    /// Returns the claims of `side` that are not singles.
+    /// Returns the claims of `phase` that are not singles.
     #[inline]
-    pub fn list_digested(self, side: Side) -> impl Iterator<Item = (ChargerId, u32)> + 'a {
-        let claims = self.list_lengths(side).enumerate();
+    pub fn list_digested(self, phase: VotePhase) -> impl Iterator<Item = (ChargerId, u32)> + 'a {
+        let claims = self.list_lengths(phase).enumerate();
         claims
             .filter(move |(index, (_, length))| *length > 0 && !self.layout.masks.is_single(*index))
             .map(|item| item.1)
     }
 
-    /// Returns whether the section can hold a claim on `side`.
+    /// Returns whether the section can hold a claim on `phase`.
     #[inline]
-    pub fn has_side(self, side: Side) -> bool {
-        self.layout.sides.has_side(side)
+    pub fn has_phase(self, phase: VotePhase) -> bool {
+        self.layout.phases.has_phase(phase)
     }
 
     /// Returns the accepts that are echoes too: those under the digest, of logs that the signer has not stopped. A node
@@ -323,13 +325,13 @@ impl<'a> Section<'a> {
     #[inline]
     pub fn list_implied_echoes(self) -> impl Iterator<Item = (ChargerId, u32)> + 'a {
         let excluded_mask = self.layout.masks.stopped | self.layout.masks.single;
-        let accepts = self.list_lengths(Side::Accepted).enumerate();
+        let accepts = self.list_lengths(VotePhase::Accepted).enumerate();
         accepts.filter(move |(index, _)| excluded_mask >> index & 1 == 0).map(|item| item.1)
     }
 
     /// Returns whether `hashes`, in the order of [`Self::list_digested`], are the ones that the signer backs.
-    pub fn matches_digest(self, side: Side, hashes: &[Hash]) -> bool {
-        Some(compute_digest(&self.statement.salt, self.index, side, hashes)) == self.layout.digests[side as usize]
+    pub fn matches_digest(self, phase: VotePhase, hashes: &[Hash]) -> bool {
+        Some(compute_digest(&self.statement.salt, self.index, phase, hashes)) == self.layout.digests[phase as usize]
     }
 
     pub(super) fn find_index(self, log: ChargerId) -> Option<usize> {
@@ -337,10 +339,11 @@ impl<'a> Section<'a> {
         (logs[0]..=logs[logs.len() - 1]).contains(&log).then(|| logs.binary_search(&log).ok())?
     }
 
-    pub(super) fn get_length(self, index: usize, side: Side) -> u32 {
-        let [accepted, backed] =
-            [Side::Accepted, side].map(|side| self.get_frontier(side)).map(|words| u32::from_le_bytes(words[index]));
-        select_length(side, accepted, backed)
+    pub(super) fn get_length(self, index: usize, phase: VotePhase) -> u32 {
+        let [accepted, backed] = [VotePhase::Accepted, phase]
+            .map(|phase| self.get_frontier(phase))
+            .map(|words| u32::from_le_bytes(words[index]));
+        select_length(phase, accepted, backed)
     }
 
     pub(super) fn is_stopped(self, index: usize) -> bool {
@@ -359,13 +362,13 @@ impl<'a> Section<'a> {
         self.layout.digests.iter().flatten()
     }
 
-    pub(super) fn get_sides(self) -> Sides {
-        self.layout.sides
+    pub(super) fn get_phases(self) -> VotePhases {
+        self.layout.phases
     }
 
     #[inline]
-    fn get_frontier(self, side: Side) -> &'a [Length] {
-        &self.get_padded_frontier(self.layout.sides.find_frontier_index(side))[..self.layout.logs.len()]
+    fn get_frontier(self, phase: VotePhase) -> &'a [Length] {
+        &self.get_padded_frontier(self.layout.phases.find_frontier_index(phase))[..self.layout.logs.len()]
     }
 
     /// Returns the frontier at `index`, followed by the rest of the statement, which includes its signature.

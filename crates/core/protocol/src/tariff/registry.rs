@@ -1,4 +1,5 @@
-//! The tariff records that a party holds, and what they mean for one charger. No result depends on their order of arrival.
+//! The tariff records that a party holds, and what they mean for one charger. No result depends on their order of
+//! arrival.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -99,8 +100,8 @@ impl Directory {
     /// at its enrolment. A later record for its predecessor may be meant for another host or another kind of station.
     pub fn get_charger_tariffs(&self, charger: ChargerId) -> ChargerTariffs<'_> {
         let chargers = self.list_site_chargers(charger).scan(RecordNumber::MAX, |max_number, charger| {
-            let enrolment_number = self.get_enrolment(charger).map_or(*max_number, |record| record.value.number);
-            Some((charger, std::mem::replace(max_number, enrolment_number)))
+            let enrollment_number = self.get_enrollment(charger).map_or(*max_number, |record| record.value.number);
+            Some((charger, std::mem::replace(max_number, enrollment_number)))
         });
         let (tariffs, site) = (self.get_tariffs(), SiteChargers(chargers.collect()));
         let assignments = tariffs.assignments.iter().rev().map(|(&number, assignment)| (number, &**assignment));
@@ -201,8 +202,9 @@ impl<'a> ChargerTariffs<'a> {
         }
     }
 
-    /// Returns whether an honest charger can have selected `id` for a payment at `time`, if it lacks at most the records of
-    /// the last [`MAX_TARIFF_DELAY_S`]. With `is_clock_unset`, it may select the standard price at any time of day.
+    /// Returns whether an honest charger can have selected `id` for a payment at `time`, if it lacks at most the
+    /// records of the last [`MAX_TARIFF_DELAY_S`]. With `is_clock_unset`, it may select the standard price at any time
+    /// of day.
     pub fn is_plausible_selection(&self, id: Option<RateId>, time: i64, is_clock_unset: bool) -> bool {
         if id == self.find_rate_id(0, time) {
             return true;

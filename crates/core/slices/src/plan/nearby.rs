@@ -2,7 +2,7 @@
 //!
 //! Coordinates or traffic only order the valleys. Within a valley, chargers rank by their distinct drivers, each of
 //! whom must have authorized a payment there. Invented sessions therefore cannot single out a charger, and
-//! coordinates keep them from drawing in a distant valley. See `journal/automatic-plans.md`.
+//! coordinates keep them from drawing in a distant valley. See `journal/decisions/validators/automatic-plans.md`.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

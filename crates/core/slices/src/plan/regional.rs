@@ -1,4 +1,5 @@
-//! One flat set per origin valley, of chargers in and near that valley. See `journal/regional-plan.md`.
+//! One flat set per origin valley, of chargers in and near that valley. See
+//! `journal/decisions/validators/regional-plan.md`.
 
 use std::collections::BTreeSet;
 
@@ -33,7 +34,8 @@ static NO_CHARGERS: BTreeSet<NodeIndex> = BTreeSet::new();
 
 /// Gives the logs of each valley the set with the earliest finality on past traffic that the search finds. Every set
 /// tolerates [`REGIONAL_BYZANTINE_TOLERANCE`] Byzantine chargers; `valley_tolerance` whole valleys and
-/// [`EXTRA_BYZANTINE_TOLERANCE`] more; and the busiest 5% of the roster. A small roster gets as much of that as it allows.
+/// [`EXTRA_BYZANTINE_TOLERANCE`] more; and the busiest 5% of the roster. A small roster gets as much of that as it
+/// allows.
 ///
 /// The default set has the same tolerance, and serves valleys without past traffic and valleys that are founded later.
 /// Each set stays on its side of `traffic.roads` wherever that costs no tolerance, or no more than its valley accepts.

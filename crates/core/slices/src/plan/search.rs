@@ -1,4 +1,4 @@
-//! Local search for the members of one flat set. See `journal/regional-plan.md`.
+//! Local search for the members of one flat set. See `journal/decisions/validators/regional-plan.md`.
 
 use std::collections::BTreeSet;
 

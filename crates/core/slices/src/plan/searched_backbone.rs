@@ -1,4 +1,5 @@
-//! One flat backbone with no less tolerance than the grouped one. See `journal/quorum-set-search.md`.
+//! One flat backbone with no less tolerance than the grouped one. See
+//! `journal/decisions/validators/quorum-set-search.md`.
 //!
 //! Groups wait for the third of four chargers in each of nine valleys; a flat set takes the fastest chargers wherever
 //! they are, and a cap on the members per valley keeps the tolerance of whole valleys.

@@ -1,6 +1,6 @@
 //! What a sender's certificates make final at a receiver that takes them.
 
-use cowbridge_protocol::{ChargerId, Checkpoint, Directory, Side, Statement, Valleys};
+use cowbridge_protocol::{ChargerId, Checkpoint, Directory, Statement, Valleys, VotePhase};
 
 use super::{CheckpointCache, CheckpointPosition};
 
@@ -36,8 +36,8 @@ impl<'a> CertifiedValleys<'a> {
 
     /// Returns whether `statement` claims something, and all of that is certified.
     pub fn supersedes(&self, statement: &Statement) -> bool {
-        let sides = [Side::Echoed, Side::Accepted].into_iter();
-        let claims = sides.flat_map(|side| statement.list_sections().flat_map(move |it| it.list_digested(side)));
+        let phases = [VotePhase::Echoed, VotePhase::Accepted].into_iter();
+        let claims = phases.flat_map(|phase| statement.list_sections().flat_map(move |it| it.list_digested(phase)));
         let mut claims = claims.peekable();
         claims.peek().is_some() && claims.all(|(log, length)| length <= self.get_length(log))
     }

@@ -1,8 +1,8 @@
-//! The gossip of checkpoints. See `journal/certificates.md`.
+//! The gossip of checkpoints. See `journal/decisions/agreement/certificates.md`.
 //!
-//! Each party keeps, per valley, the *certificate* of the highest rank and the *proposals* that outrank it. Only a charger
-//! makes a proposal its certificate, by its own quorum set. Certificates travel everywhere, and proposals only to the
-//! chargers that collect their signatures.
+//! Each party keeps, per valley, the *certificate* of the highest rank and the *proposals* that outrank it. Only a
+//! charger makes a proposal its certificate, by its own quorum set. Certificates travel everywhere, and proposals only
+//! to the chargers that collect their signatures.
 
 mod cache;
 mod certified_valleys;

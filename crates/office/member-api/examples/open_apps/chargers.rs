@@ -75,10 +75,11 @@ impl Chargers {
         let mut replica =
             Office::open(network, build_quorum_set(), Disks { data: Box::new(data), secure: Box::new(secure) }, time)?;
         replica.get_node_mut().commit(time)?;
-        let charger_count = replica.list_chargers_in_good_standing().count() as u32;
+        let charger_count = replica.list_active_chargers().count() as u32;
         let member_count = replica.get_registry()?.list_members().len() as u32;
         let ledger = Mutex::new(Ledger { replica, next_session: Instant::now(), statement_time: time - DAY_S });
-        // Real phones have their own processors. These share one machine with the office, so they verify each signature once.
+        // Real phones have their own processors. These share one machine with the office, so they verify each signature
+        // once.
         Ok(Self {
             network: *roster.get_network(),
             charger_count,

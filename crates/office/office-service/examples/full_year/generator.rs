@@ -126,7 +126,7 @@ fn found_office(directory: &OfficeDirectory, charger_count: u32, time: i64) -> R
     };
     let chargers = (0..=get_charger_id(charger_count - 1).0).map(describe_charger).collect();
     let (genesis, identity) = create_genesis(derive_key("office", 0), time, chargers, &Openings::default());
-    let (genesis, path) = (GenesisFile { genesis, enrolments: Vec::new() }, &directory.path);
+    let (genesis, path) = (GenesisFile { genesis, enrollments: Vec::new() }, &directory.path);
     let [mut secure, data, _] =
         ["secure", "data", "treasury"].map(|name| FileDisk::open(&path.join(name)).expect("the directory is writable"));
     provision_identity(&mut secure, &identity)?;
@@ -203,7 +203,7 @@ pub fn generate_office(directory: &OfficeDirectory, arguments: &Arguments) -> Re
 
 /// Credits a payment of every driver, and makes them the visitors of `logs`.
 fn pay_round(books: &mut Bookkeeper, keys: &[PublicKey], logs: &mut [Log], round: u32, time: i64) -> Result<()> {
-    let charger_count = books.office.list_chargers_in_good_standing().count() as u32;
+    let charger_count = books.office.list_active_chargers().count() as u32;
     logs.iter_mut().for_each(|log| log.visitors.clear());
     books.run_transaction(false, time, |books| -> Result<()> {
         let payments = Vec::from_iter((0..keys.len()).map(|driver| NewPayment {

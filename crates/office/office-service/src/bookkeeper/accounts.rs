@@ -45,11 +45,11 @@ impl Bookkeeper {
 
     /// Stores a key record that the wallet itself has requested. Unlike any other, it leaves the member's invitation
     /// valid: a thief could otherwise cancel each code that the owner gets.
-    pub fn store_rotated_key(&mut self, driver: DriverId, enrolment: &str, time: i64) -> Result<()> {
+    pub fn store_rotated_key(&mut self, driver: DriverId, enrollment: &str, time: i64) -> Result<()> {
         let invitation = Invitations::new(&self.treasury).find_invitation_of(driver)?;
         self.store_records(time)?;
         let Some((code_hash, row)) = invitation else { return Ok(()) };
-        let row = InvitationRow { replaced_enrolment: Some(enrolment.into()), ..row };
+        let row = InvitationRow { replaced_enrolment: Some(enrollment.into()), ..row };
         Invitations::new(&self.treasury).insert_invitation(&code_hash, &row)
     }
 

@@ -159,7 +159,8 @@ impl Bookkeeper {
         Ok(())
     }
 
-    /// Lets transactions run without the mirror, and returns it. A reachable one first repairs a rollback of the office.
+    /// Lets transactions run without the mirror, and returns it. A reachable one first repairs a rollback of the
+    /// office.
     pub(crate) fn suspend_mirror(&mut self, time: i64) -> Result<Option<Mirror>> {
         if self.mirror.as_ref().is_some_and(|mirror| mirror.find_other_owner().is_some()) {
             // The owner goes on from the same guard, and a block-level copy shares its lease.
@@ -198,7 +199,8 @@ impl Bookkeeper {
         let result = run(self);
         let is_kept = result.is_ok() && !is_dry_run;
         let end_transaction = || self.treasury.end_transaction(is_kept);
-        let end_result = if is_nested { end_transaction() } else { self.office.lend_to_reads(end_transaction) };
+        let end_result =
+            if is_nested { end_transaction() } else { self.office.run_with_concurrent_reads(end_transaction) };
         if !is_kept || end_result.is_err() {
             self.position = position;
         }

@@ -22,7 +22,7 @@ enum ConcurrentWork {
 impl ConcurrentWork {
     fn lend_office<T>(self, office: &mut OfficeHandle, run: impl FnOnce() -> T) -> T {
         match self {
-            Self::Reads => office.lend_to_reads(run),
+            Self::Reads => office.run_with_concurrent_reads(run),
             Self::ReadsAndContacts => office.lend_to_contacts(run),
         }
     }
@@ -147,7 +147,7 @@ impl Bookkeeper {
     /// See [`Positions::update_positions`].
     pub(super) fn update_positions(&mut self, time: i64) -> Result<()> {
         let Self { office, treasury, .. } = self;
-        office.lend_to_reads(|| Positions::new(treasury).update_positions(time))
+        office.run_with_concurrent_reads(|| Positions::new(treasury).update_positions(time))
     }
 
     fn refresh_sessions(&mut self, work: ConcurrentWork, time: i64) -> Result<()> {

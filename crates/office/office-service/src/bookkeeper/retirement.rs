@@ -29,8 +29,8 @@ pub enum RetirementCause {
 #[derive(Debug, Deserialize, Serialize)]
 pub struct RetirementNotice {
     pub due_time: i64,
-    /// The credit of open accounts there. It bounds the sales that can fail to become final. It is `None` only for a stolen
-    /// charger, while the office lacks final entries.
+    /// The credit of open accounts there. It bounds the sales that can fail to become final. It is `None` only for a
+    /// stolen charger, while the office lacks final entries.
     pub credit_wh: Option<i64>,
     /// Whose credit it is, largest first. Empty if `credit_wh` is `None`.
     pub members: Vec<MemberCredit>,
@@ -149,7 +149,7 @@ impl Bookkeeper {
                 notices.delete_notice(charger)?;
             }
         }
-        let (retiring, chargers) = (notices.list_retiring_chargers()?, self.office.list_chargers_in_good_standing());
+        let (retiring, chargers) = (notices.list_retiring_chargers()?, self.office.list_active_chargers());
         let is_unscheduled = |charger: &_| destinations.is_abandoned_successor(*charger) && !retiring.contains(charger);
         for charger in Vec::from_iter(chargers.filter(is_unscheduled)) {
             if !self.list_member_credit(charger)?.is_empty() {
@@ -260,7 +260,7 @@ impl Bookkeeper {
     }
 
     fn is_valley_cut_off(&self, &DueRetirement { charger, due_time, .. }: &DueRetirement) -> bool {
-        self.office.get_node().is_in_good_standing(charger)
+        self.office.get_node().is_active(charger)
             && due_time
                 .is_some_and(|due_time| OutstandingReceipts::new(&self.office).is_valley_cut_off(charger, due_time))
     }

@@ -4,7 +4,8 @@
 //! that no turn waits for another thread to be scheduled. The holder of the books takes the office from the worker, and
 //! lends it back while it works on the treasury alone.
 //!
-//! Reads and contacts send records to phones. None runs while the office has a record that the treasury's mirror may lack.
+//! Reads and contacts send records to phones. None runs while the office has a record that the treasury's mirror may
+//! lack.
 
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
@@ -69,7 +70,8 @@ impl State {
     }
 }
 
-/// The receiver of a task is disconnected if the task is cancelled: the records are not stored, or the scheduler is closed.
+/// The receiver of a task is disconnected if the task is cancelled: the records are not stored, or the scheduler is
+/// closed.
 #[derive(Default)]
 pub(crate) struct Scheduler {
     state: Mutex<State>,
@@ -233,7 +235,7 @@ impl OfficeHandle {
     }
 
     /// Calls `run` while the worker runs reads, if the records are stored.
-    pub(crate) fn lend_to_reads<T>(&mut self, run: impl FnOnce() -> T) -> T {
+    pub(crate) fn run_with_concurrent_reads<T>(&mut self, run: impl FnOnce() -> T) -> T {
         if !self.are_records_stored() {
             return run();
         }
@@ -243,12 +245,13 @@ impl OfficeHandle {
         result
     }
 
-    /// Like [`Self::lend_to_reads`]. Contacts run too, so the office can gain entries, evidence and records.
+    /// Like [`Self::run_with_concurrent_reads`]. Contacts run too, so the office can gain entries, evidence and
+    /// records.
     pub(crate) fn lend_to_contacts<T>(&mut self, run: impl FnOnce() -> T) -> T {
         if self.are_records_stored() {
             self.scheduler.resume_contacts();
         }
-        self.lend_to_reads(run)
+        self.run_with_concurrent_reads(run)
     }
 }
 

@@ -1,4 +1,5 @@
-//! The auditor's file: the office's public records, the ledger keys, and every log's signed entries. It has no signing key.
+//! The auditor's file: the office's public records, the ledger keys, and every log's signed entries. It has no signing
+//! key.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
@@ -96,7 +97,7 @@ fn audit_snapshot(
     let mut reader = FrameReader::open(ledger_path, KIND, VERSION)?;
     let Preamble { network, public_records, founding_key, changed_keys } = reader.read_value()?;
     ensure!(network == roster.compute_network_id(), "{} belongs to another cooperative", ledger_path.display());
-    let directory = RosterFile { roster, enrolments: public_records }.build_directory()?;
+    let directory = RosterFile { roster, enrollments: public_records }.build_directory()?;
     let mut keys = LedgerKeys::from(founding_key);
     changed_keys.into_iter().for_each(|(id, key)| keys.insert_key(id, key));
     progress.set_progress("reading payouts", 0, 1);

@@ -18,7 +18,7 @@ const MACHINE: &str = "C6";
 fn replace_charger() -> (Cooperative, IssuedCharger) {
     let mut cooperative = Cooperative::new(2);
     cooperative.buy_credit(0, ChargerId(0), "A", "100.00");
-    let (charger, request) = ("C5".into(), cooperative.build_enrolment("C5-2", MACHINE).request);
+    let (charger, request) = ("C5".into(), cooperative.build_enrollment("C5-2", MACHINE).request);
     let replacement =
         cooperative.call(ReplaceCharger { charger, successor: None, request, grace_days: 30, is_only_office: true });
     cooperative.spread_updates();

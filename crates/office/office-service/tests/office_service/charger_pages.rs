@@ -38,8 +38,8 @@ fn only_a_later_sale_blocks_a_retirement() {
 #[test]
 fn imported_position_is_corrected_until_a_period_is_closed() {
     let cooperative = Cooperative::with_extra_roster_rows(1, CHARGER_COUNT, "X,V,,\n");
-    let enrolment = EnrollCharger { position: Some((46.5, 7.25)), ..cooperative.build_enrolment("X", "X") };
-    cooperative.assert_refusal(enrolment, "import-chargers");
+    let enrollment = EnrollCharger { position: Some((46.5, 7.25)), ..cooperative.build_enrollment("X", "X") };
+    cooperative.assert_refusal(enrollment, "import-chargers");
     let build_import = |row: &str| ImportChargers(build_file(&format!("charger_id,payee,latitude,longitude\n{row}")));
     cooperative.assert_refusal(build_import("X,Inn,91,7.25"), "outside -90 to 90");
     let rows = ["X,Inn,7.25,46.5", "X,Inn,46.5,7.25", "X,Inn,46.501,7.25", "X,Inn,,"];

@@ -119,14 +119,14 @@ impl Cooperative {
     /// Enrols and installs a charger that is not in the roster.
     pub fn enroll_next_charger(&mut self, valley: &str) -> ChargerId {
         let name = format!("C{}", self.chargers.len());
-        let enrolment = EnrollCharger { valley: Some(valley.into()), ..self.build_enrolment(&name, &name) };
-        self.install_enrolment(enrolment, &name);
+        let enrollment = EnrollCharger { valley: Some(valley.into()), ..self.build_enrollment(&name, &name) };
+        self.install_enrollment(enrollment, &name);
         self.install_charger(self.chargers.len());
         self.chargers.last().unwrap().get_id()
     }
 
     /// Returns the request of the machine in the directory `machine`.
-    pub fn build_enrolment(&self, name: &str, machine: &str) -> EnrollCharger {
+    pub fn build_enrollment(&self, name: &str, machine: &str) -> EnrollCharger {
         let request = Installer::for_directory(&self.get_path(machine)).unwrap().prepare_request().unwrap();
         EnrollCharger {
             name: name.into(),
@@ -139,11 +139,11 @@ impl Cooperative {
     }
 
     pub fn issue_charger(&self, name: &str, machine: &str) -> IssuedCharger {
-        self.install_enrolment(self.build_enrolment(name, machine), machine)
+        self.install_enrollment(self.build_enrollment(name, machine), machine)
     }
 
-    fn install_enrolment(&self, enrolment: EnrollCharger, machine: &str) -> IssuedCharger {
-        let issued = self.call(enrolment);
+    fn install_enrollment(&self, enrollment: EnrollCharger, machine: &str) -> IssuedCharger {
+        let issued = self.call(enrollment);
         self.install_issued_key(&issued, machine);
         issued
     }

@@ -68,7 +68,7 @@ fn delivery_serves_the_trip_need_of_a_replaced_charger_at_its_successor() {
     let needs = vec![TripNeed { charger: ChargerId(5), amount_wh: 30_000, expiry_time: time + DAY_S }];
     let request = TripNeeds { challenge: Vec::new(), key, needs };
     assert!(cooperative.service.as_ref().unwrap().store_trip_needs(request).unwrap());
-    let (charger, request) = ("C5".into(), cooperative.build_enrolment("C5-2", "machine").request);
+    let (charger, request) = ("C5".into(), cooperative.build_enrollment("C5-2", "machine").request);
     cooperative.call(ReplaceCharger { charger, successor: None, request, grace_days: 30, is_only_office: true });
     cooperative.call(ImportPayments(build_file("transaction_id,reference,member_id,amount\nT0,TRIP,M0,8.00")));
     cooperative.call(DeliverPayments);

@@ -475,7 +475,7 @@ fn revocation_during_the_hold_overrides_a_lost_allowance() {
 #[test]
 fn returned_withdrawal_of_a_replacement_cancels_the_retirement() {
     let mut cooperative = create_cooperative();
-    let request = cooperative.build_enrolment("C5-2", "machine").request;
+    let request = cooperative.build_enrollment("C5-2", "machine").request;
     cooperative.call(ReplaceCharger {
         charger: "C5".into(),
         successor: None,
@@ -695,7 +695,7 @@ fn lost_desk_top_up_of_a_blocked_member_can_be_entered_again() {
 }
 
 #[test]
-fn charger_whose_lost_enrolment_is_repeated_keeps_its_host() {
+fn charger_whose_lost_enrollment_is_repeated_keeps_its_host() {
     let mut cooperative = create_cooperative();
     cooperative.back_up_office();
     let enroll_charger = |cooperative: &Cooperative, machine| {

@@ -12,7 +12,7 @@ mod compensations;
 mod cooperative;
 mod damaged_tables;
 mod delivery;
-mod enrolment;
+mod enrollment;
 mod forgiveness;
 mod host_changes;
 mod imports;

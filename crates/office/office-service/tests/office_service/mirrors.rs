@@ -590,7 +590,7 @@ fn restored_office_answers_the_request_of_an_installed_machine_again() {
     for source in ["backup", "mirror"] {
         let mut cooperative = Cooperative::with_installed_chargers(1, 0);
         cooperative.start_mirror();
-        let [first, second] = [(); 2].map(|()| cooperative.build_enrolment("late", "machine"));
+        let [first, second] = [(); 2].map(|()| cooperative.build_enrollment("late", "machine"));
         let index = cooperative.call(first).index;
         cooperative.back_up_office();
         cooperative.restore_office("office", &[source]);

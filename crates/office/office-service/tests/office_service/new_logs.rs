@@ -42,7 +42,7 @@ fn schedule_retirement(cooperative: &Cooperative, name: &str, cause: RetirementC
 pub fn replace_charger(cooperative: &mut Cooperative, name: &str) -> usize {
     let index = cooperative.chargers.len();
     let machine = format!("C{index}");
-    let (charger, request) = (name.into(), cooperative.build_enrolment(name, &machine).request);
+    let (charger, request) = (name.into(), cooperative.build_enrollment(name, &machine).request);
     let replacement =
         cooperative.call(ReplaceCharger { charger, successor: None, request, grace_days: 30, is_only_office: true });
     cooperative.install_issued_key(&replacement.issued.unwrap(), &machine);

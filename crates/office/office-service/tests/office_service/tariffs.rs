@@ -203,7 +203,7 @@ fn host_keeps_their_rate_only_under_a_corrected_name() {
 fn replacement_inherits_only_what_was_signed_before_it() {
     let cooperative = create_priced_cooperative();
     cooperative.call(build_host_rate("Dairy", Some(25)));
-    let (charger, request) = ("C5".into(), cooperative.build_enrolment("C5-2", "C6").request);
+    let (charger, request) = ("C5".into(), cooperative.build_enrollment("C5-2", "C6").request);
     cooperative.call(ReplaceCharger { charger, successor: None, request, grace_days: 30, is_only_office: true });
     let format_usage = || cooperative.call(ListNamedTariffs).format_usage("fast", |_| String::new());
     assert_eq!(format_usage(), "C5, C5-2");

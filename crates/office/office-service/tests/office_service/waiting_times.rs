@@ -119,7 +119,7 @@ fn corrected_charger_clocks_postpone_no_waiting_time() {
     cooperative.office_clock_error_s.store(0, Ordering::Relaxed);
     run_days(&mut cooperative, 3, 3, 0..CHARGER_COUNT);
     let machine = format!("C{CHARGER_COUNT}");
-    let (charger, request) = ("C5".into(), cooperative.build_enrolment("C5-2", &machine).request);
+    let (charger, request) = ("C5".into(), cooperative.build_enrollment("C5-2", &machine).request);
     let replacement =
         cooperative.call(ReplaceCharger { charger, successor: None, request, grace_days: 30, is_only_office: true });
     cooperative.install_issued_key(&replacement.issued.unwrap(), &machine);

@@ -79,7 +79,7 @@ fn successor_of_a_cancelled_replacement_gets_no_credit_until_it_runs() {
     cooperative.buy_credit(0, ChargerId(0), "R1", "20.00");
     let index = cooperative.chargers.len();
     let (machine, successor) = (format!("C{index}"), ChargerId(index as u32));
-    let (charger, request) = ("C5".into(), cooperative.build_enrolment("C5-2", &machine).request);
+    let (charger, request) = ("C5".into(), cooperative.build_enrollment("C5-2", &machine).request);
     let replacement =
         cooperative.call(ReplaceCharger { charger, successor: None, request, grace_days: 30, is_only_office: true });
     let is_requested = |cooperative: &mut Cooperative| {

@@ -1,4 +1,5 @@
-//! The treasurer's decision to abandon logs, and the validators of their successors. See `journal/successor-logs.md`.
+//! The treasurer's decision to abandon logs, and the validators of their successors. See
+//! `journal/decisions/agreement/successor-logs.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,14 +44,14 @@ impl<'a> LostSets<'a> {
         !remove_refusing_validators(self.office, plan, set.clone()).is_satisfied_by(&is_voting)
     }
 
-    /// Returns whether something waits for lost validators in `log`. Silence may be a closed road, so it blocks the log of
-    /// an active charger only together with a reported destruction.
+    /// Returns whether something waits for lost validators in `log`. Silence may be a closed road, so it blocks the log
+    /// of an active charger only together with a reported destruction.
     fn is_blocked(&self, log: ChargerId) -> bool {
         let (node, replica) = (&self.office.node, self.office.node.get_replica());
         let Some(plan) = node.find_succession(log).and_then(|it| it.find_plan(replica.get_final_plan(log))) else {
             return false;
         };
-        if node.is_in_good_standing(log) {
+        if node.is_active(log) {
             let (set, get_standing) = (plan.federation.get_own_set(), |id| self.statuses.get_status(id).standing);
             let has_destroyed_member = || set.collect_nodes().into_iter().any(|id| get_standing(id).is_destroyed);
             return self.is_lost(plan.plan, set)
@@ -239,7 +240,7 @@ impl<'a> LogAbandoner<'a> {
             let is_written =
                 |&id: &_| directory.find_predecessor_log(id) == Some(log) && replica.get_held_length(id) > 0;
             let record =
-                directory.get_enrolment(directory.list_charger_logs(log).find(is_written)?)?.value.read_public();
+                directory.get_enrollment(directory.list_charger_logs(log).find(is_written)?)?.value.read_public();
             record.filter(|record| matches!(record, PublicRecord::AbandonLog(it) if it.log == log))
         };
         let records = Vec::from_iter(directory.list_abandoned_logs().filter_map(find_record));

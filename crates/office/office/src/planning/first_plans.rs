@@ -1,4 +1,4 @@
-//! Gives each log its first plan, exactly once. See `journal/first-plans.md`.
+//! Gives each log its first plan, exactly once. See `journal/decisions/validators/first-plans.md`.
 //!
 //! A log has no plan until a record starts it, so a start revokes nothing that another party may still rely on. Only
 //! the copy of the office that has issued the log's key signs that record: any other cannot know whether one exists.
@@ -85,7 +85,7 @@ impl<'a> PendingLogs<'a> {
     pub fn has_started_log(self, valley: &str) -> bool {
         list_valley_chargers(self.office, valley)
             .into_iter()
-            .any(|log| !self.is_pending(log) && self.office.node.is_in_good_standing(log))
+            .any(|log| !self.is_pending(log) && self.office.node.is_active(log))
     }
 
     /// Returns whether a new log may rely on `validator`, as far as records and notices show. One with a retirement
@@ -114,7 +114,7 @@ impl<'a> PendingLogs<'a> {
         };
         let is_refused = !self.can_wait(valley)
             && self.is_set_lost(&set)
-            && self.office.list_chargers_in_good_standing().any(|id| Standing::new(self.office, id).is_eligible());
+            && self.office.list_active_chargers().any(|id| Standing::new(self.office, id).is_eligible());
         if is_refused { Err(OfficeError::ValidatorsLost(valley.into())) } else { Ok(()) }
     }
 
@@ -122,8 +122,9 @@ impl<'a> PendingLogs<'a> {
         self.list_pending_logs().any(|(log, name)| name == valley && self.may_start_log(log))
     }
 
-    /// Returns whether a log that is to start waits for a plan, because the validators of its valley are lost. A retiring
-    /// validator that still votes is not: its set could hand every log over, so the rules for closed roads apply.
+    /// Returns whether a log that is to start waits for a plan, because the validators of its valley are lost. A
+    /// retiring validator that still votes is not: its set could hand every log over, so the rules for closed roads
+    /// apply.
     pub fn needs_other_plan(self, status: &PlanStatus, statuses: &ValidatorStatuses) -> bool {
         self.has_waiting_log(&status.valley) && {
             let needs = NeededSets::new(self.office, statuses, status);
@@ -146,9 +147,7 @@ impl<'a> PendingLogs<'a> {
         let is_issued = |id| !self.is_unissued(id) || self.office.guard.chargers.startable_logs.contains(&id);
         self.office.node.get_replica().get_directory().get_plans().is_annulled(&status.valley)
             || !status.quorum_set.is_satisfied_by(&is_issued)
-            || !status
-                .quorum_set
-                .is_satisfied_by(&|id| is_issued(id) && self.office.node.is_charger_in_good_standing(id))
+            || !status.quorum_set.is_satisfied_by(&|id| is_issued(id) && self.office.node.is_charger_active(id))
                 && !self.has_started_log(&status.valley)
     }
 }
@@ -345,14 +344,12 @@ impl<'a> LogStarter<'a> {
         Ok(())
     }
 
-    /// Acts on the treasurer's word that the chargers that the office has never heard of have never run, and that no lost
-    /// copy of the office has started a log that waits here. It annuls each founding set that needs such chargers.
+    /// Acts on the treasurer's word that the chargers that the office has never heard of have never run, and that no
+    /// lost copy of the office has started a log that waits here. It annuls each founding set that needs such chargers.
     pub fn force_start(&mut self, time: i64) -> Result<ForcedStart, OfficeError> {
         RecordStatus::new(self.office).require_all_records()?;
         let has_signed = |id| has_signed(&self.office.node, id);
-        if Fleet::new(self.office).has_outdated_charger()
-            || !self.office.list_chargers_in_good_standing().any(has_signed)
-        {
+        if Fleet::new(self.office).has_outdated_charger() || !self.office.list_active_chargers().any(has_signed) {
             return Err(OfficeError::NoCurrentChargers);
         }
         let directory = self.office.node.get_replica().get_directory();

@@ -1,7 +1,8 @@
-//! Keeps each valley's validators fit without the treasurer. See `journal/automatic-plans.md`.
+//! Keeps each valley's validators fit without the treasurer. See `journal/decisions/validators/automatic-plans.md`.
 //!
-//! Planning is slow, so it has three steps, and the second does not need the office: [`crate::ValidatorPlanner::prepare_planning`],
-//! [`PlanningTask::build_proposal`] and [`crate::ValidatorPlanner::publish_proposal`].
+//! Planning is slow, so it has three steps, and the second does not need the office:
+//! [`crate::ValidatorPlanner::prepare_planning`], [`PlanningTask::build_proposal`] and
+//! [`crate::ValidatorPlanner::publish_proposal`].
 
 mod abandonment;
 mod blocked_logs;
@@ -133,8 +134,8 @@ impl<'a> ValidatorPlanner<'a> {
     }
 
     /// A charger whose set does not contain the office's stalls at a switch. So the office changes nothing by itself
-    /// while more signers declare such a set than Byzantine nodes can be. A restart drops the statements, so each of the
-    /// `running_validators` counts as such a signer until its statement is back.
+    /// while more signers declare such a set than Byzantine nodes can be. A restart drops the statements, so each of
+    /// the `running_validators` counts as such a signer until its statement is back.
     fn can_plan_automatically(&self, running_validators: &BTreeSet<ChargerId>) -> bool {
         let (directory, policy) = (self.office.node.get_replica().get_directory(), self.office.node.get_policy());
         let follows_plans = |statement: &Statement| {
@@ -241,11 +242,11 @@ impl<'a> ValidatorPlanner<'a> {
         let started = plans.iter().filter(|status| !PendingLogs::new(self.office).is_awaiting_first_plan(status));
         let validators = BTreeSet::from_iter(started.flat_map(|status| status.quorum_set.collect_nodes()));
         // A running validator whose statement has yet to arrive may refuse any plan.
-        let is_unheard =
+        let is_signature_overdue =
             |&&id: &&ChargerId| self.office.node.get_statements().get_statement(id, Scope::Primary).is_none();
         let (mut consents, pinned) =
             (self.office.node.get_plan_consents().clone(), PlanConsent { is_pinned: true, ..Default::default() });
-        consents.extend(validators.intersection(&running).filter(is_unheard).map(|&id| (id, pinned)));
+        consents.extend(validators.intersection(&running).filter(is_signature_overdue).map(|&id| (id, pinned)));
         let is_change = (std::mem::replace(&mut self.office.planning.last_inputs, inputs.clone()) != inputs)
             | (std::mem::replace(&mut self.office.planning.last_consents, consents.clone()) != consents);
         let (candidates, valleys, roads) = inputs;
@@ -371,8 +372,8 @@ impl<'a> ValidatorPlanner<'a> {
         Ok(())
     }
 
-    /// Publishes the submitted sets, except those that another plan, a conviction or a retirement has outdated, and those
-    /// that the refusals of their own validators would block.
+    /// Publishes the submitted sets, except those that another plan, a conviction or a retirement has outdated, and
+    /// those that the refusals of their own validators would block.
     pub fn publish_proposal(&mut self, time: i64) -> Result<Vec<AutomaticPlan>, OfficeError> {
         let Proposal(mut sets) = std::mem::take(&mut self.office.planning.proposal);
         if sets.is_empty() || !self.office.get_validator_policy().is_automatic {
@@ -397,7 +398,8 @@ impl<'a> ValidatorPlanner<'a> {
         Ok(sets.into_iter().map(|set| AutomaticPlan { valley: set.valley, reason: set.reason }).collect())
     }
 
-    /// Returns whether `set` would hand `valley` to validators behind one of the closing `roads` that it does not cross yet.
+    /// Returns whether `set` would hand `valley` to validators behind one of the closing `roads` that it does not cross
+    /// yet.
     fn adds_closed_road(&self, valley: &PlanStatus, set: &QuorumSet, roads: &[Road]) -> bool {
         !roads.is_empty()
             && !Roads::new(self.office)
@@ -501,7 +503,7 @@ impl<'a> ValidatorPlanner<'a> {
     fn select_valleys(&self, charger: ChargerId, is_selected: impl Fn(&NeededSets) -> bool) -> Vec<String> {
         let office = &*self.office;
         let is_remaining = |id| id != charger && Destinations::new(office).can_hold_credit(id);
-        if !office.list_chargers_in_good_standing().any(is_remaining) {
+        if !office.list_active_chargers().any(is_remaining) {
             return Vec::new();
         }
         let statuses = ValidatorStatuses::new(office, []);

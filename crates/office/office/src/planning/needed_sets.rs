@@ -48,11 +48,12 @@ pub(crate) struct NeededSets<'a> {
 }
 
 impl<'a> NeededSets<'a> {
-    /// A log needs its plan until its switch is final, or until it is stopped and sealed. That holds for silent, retiring
-    /// and unissued chargers too. It may switch to any later plan, and those that close its own must ratify it.
+    /// A log needs its plan until its switch is final, or until it is stopped and sealed. That holds for silent,
+    /// retiring and unissued chargers too. It may switch to any later plan, and those that close its own must ratify
+    /// it.
     ///
-    /// It needs a quorum for its entries, and the stop set for the replacement of its credit. After the seal, credit that
-    /// still waits needs the later plans only.
+    /// It needs a quorum for its entries, and the stop set for the replacement of its credit. After the seal, credit
+    /// that still waits needs the later plans only.
     pub fn new(office: &'a Office, statuses: &'a ValidatorStatuses<'a>, status: &'a PlanStatus) -> Self {
         let (node, replica) = (&office.node, office.node.get_replica());
         let (sets, blocked_sets) = Default::default();
@@ -62,7 +63,7 @@ impl<'a> NeededSets<'a> {
         let (has_heard_quorum, mut visited_terms) =
             (status.quorum_set.is_satisfied_by(&has_statement), BTreeSet::new());
         for (log, _) in logs.filter(|&(log, _)| !replica.get_directory().is_abandoned(log)) {
-            let (plan, is_stopped) = (replica.get_final_plan(log), !node.is_in_good_standing(log));
+            let (plan, is_stopped) = (replica.get_final_plan(log), !node.is_active(log));
             let Some(succession) = node.find_succession(log) else { continue };
             let Some(federation) = succession.find_plan(plan).map(|own| &own.federation) else { continue };
             let is_sealed = replica.get_directory().get_plans().find_seal(log).is_some_and(|heads| !heads.is_empty());
@@ -75,7 +76,8 @@ impl<'a> NeededSets<'a> {
                     needs.sets.extend(sets);
                 }
             }
-            // A log that is blocked for good needs no later plan. But a restored ledger shows plans that logs have left.
+            // A log that is blocked for good needs no later plan. But a restored ledger shows plans that logs have
+            // left.
             let is_current = has_heard_quorum && node.get_log_status(log).is_some_and(|it| it.missing_count == 0);
             if is_sealed || !visited_terms.insert((plan, is_stopped, is_current)) {
                 continue;
@@ -206,9 +208,7 @@ impl<'a> NeededSets<'a> {
     /// if the newest plan is blocked already.
     pub fn find_remaining_slack(&self) -> Option<usize> {
         let is_running = |id| {
-            self.get_standing(id).can_vote()
-                && !self.has_missing_votes(id)
-                && self.office.node.is_charger_in_good_standing(id)
+            self.get_standing(id).can_vote() && !self.has_missing_votes(id) && self.office.node.is_charger_active(id)
         };
         let sets = self.sets.iter().chain([&self.status.quorum_set, &self.status.stop_set]);
         let slack = sets.map(|set| set.count_blocking_nodes(&|id| !self.is_remaining(id)).saturating_sub(1)).min();

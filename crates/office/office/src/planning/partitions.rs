@@ -1,4 +1,5 @@
-//! Keeps a closed road from causing plans that cost more than they gain. See `journal/automatic-plans.md`.
+//! Keeps a closed road from causing plans that cost more than they gain. See
+//! `journal/decisions/validators/automatic-plans.md`.
 
 use std::collections::BTreeMap;
 
@@ -28,7 +29,8 @@ pub(super) struct Partitions<'a> {
 }
 
 impl Partitions<'_> {
-    /// A plan takes effect only once it has reached the valley's chargers, and the current set has decided their switch.
+    /// A plan takes effect only once it has reached the valley's chargers, and the current set has decided their
+    /// switch.
     pub fn can_switch_valley(self, valley: &PlanStatus) -> bool {
         let chargers = list_valley_chargers(self.office, &valley.valley).into_iter();
         let chargers = chargers.map(|id| self.statuses.get_status(id));

@@ -1,4 +1,5 @@
-//! The roads that the treasurer has declared, and what they demand of plans. See `journal/closed-roads.md`.
+//! The roads that the treasurer has declared, and what they demand of plans. See
+//! `journal/decisions/validators/closed-roads.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -36,7 +37,8 @@ impl<'a> Roads<'a> {
         declarations.map(convert_declaration).collect()
     }
 
-    /// Returns the roads that a plan of `time` is to respect: those that can close before a later one could take effect.
+    /// Returns the roads that a plan of `time` is to respect: those that can close before a later one could take
+    /// effect.
     pub fn list_constraints(self, time: i64) -> Vec<RoadConstraint> {
         RoadConstraint::select_roads(
             &self.list_roads(),
@@ -65,7 +67,8 @@ impl<'a> Roads<'a> {
         crossed.map(|road| road[0].name.clone()).collect()
     }
 
-    /// Returns the lowest tolerance that the treasurer accepts for `valley` because of a road that can close about `time`.
+    /// Returns the lowest tolerance that the treasurer accepts for `valley` because of a road that can close about
+    /// `time`.
     pub(crate) fn find_accepted_tolerance(self, valley: &str, time: i64) -> Option<usize> {
         let settling_s = self.office.node.get_typical_timeouts().get_settling_s();
         let roads = RoadConstraint::select_roads(&self.list_roads(), time - settling_s..time + settling_s);

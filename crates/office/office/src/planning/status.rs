@@ -1,4 +1,5 @@
-//! One status per charger, from which every decision about validators follows. See `journal/validator-status.md`.
+//! One status per charger, from which every decision about validators follows. See
+//! `journal/decisions/validators/validator-status.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,7 +60,7 @@ impl Standing {
         let (directory, report) = (replica.get_directory(), Fleet::new(office).find_charger_report(id).map(|it| it.0));
         let is_destroyed = office.books.destroyed_chargers.contains(&id);
         let service = match id {
-            _ if !node.is_in_good_standing(id) => Service::Stopped,
+            _ if !node.is_active(id) => Service::Stopped,
             _ if is_destroyed => Service::Destroyed,
             _ if !Destinations::new(office).can_hold_credit(id) => Service::Retiring,
             _ => Service::Active,
@@ -347,7 +348,8 @@ impl<'a> SignatureClassifier<'a> {
         let (node, timeouts) = (&self.office.node, self.office.node.get_timeouts(id));
         let overdue_time = match node.get_charger_activities().get(&id) {
             Some(activity) => activity.overdue_time,
-            // A first signature has no row until the next commit. One that may be old has an overdue row from the start.
+            // A first signature has no row until the next commit. One that may be old has an overdue row from the
+            // start.
             None if has_signed(node, id) => None,
             None => {
                 let start_time = node.get_replica().get_directory().get_roster().start_time;

@@ -48,7 +48,7 @@ fn refuses_to_report_from_an_old_or_empty_disk_until_it_has_caught_up() {
 }
 
 #[test]
-fn enrols_no_charger_while_records_before_the_guard_tail_are_missing() {
+fn enrolls_no_charger_while_records_before_the_guard_tail_are_missing() {
     let mut cooperative = Cooperative::new();
     let mut phone = cooperative.enroll_phone(&[(ChargerId(4), 100)]);
     (1..1_000).for_each(|_| cooperative.top_up(&mut phone, &[(ChargerId(4), 100)]));

@@ -65,7 +65,7 @@ fn grant_value_and_payee_return_to_a_stale_copy_through_chargers_that_cannot_rea
 
     let replica = cooperative.chargers[4].get_node().get_replica();
     let (record, network) = (replica.read_record(number).unwrap(), replica.get_directory().get_network());
-    let data = record.value.read_annexed(network, replica.get_ledger_keys()).unwrap().1.unwrap().office_data;
+    let data = record.value.read_with_metadata(network, replica.get_ledger_keys()).unwrap().1.unwrap().office_data;
     assert!(!data.is_empty() && !data.windows(5).any(|bytes| bytes == b"Hotel"), "data={data:?}");
 }
 
@@ -165,7 +165,7 @@ fn lost_key_that_overrides_a_later_block_is_reported() {
 }
 
 #[test]
-fn key_that_two_copies_enrol_keeps_its_channel() {
+fn key_that_two_copies_enroll_keeps_its_channel() {
     let mut cooperative = Cooperative::new();
     cooperative.enroll_phone(&[(ChargerId(4), 10_000)]);
     let (copy, mut phone) = (copy_office(&cooperative, 1), cooperative.create_phone());
@@ -199,7 +199,7 @@ fn enroll_charger(office: &mut Office, name: u8) -> u32 {
 }
 
 #[test]
-fn charger_index_that_two_copies_enrol_is_retired_and_reported_until_the_office_resumes() {
+fn charger_index_that_two_copies_enroll_is_retired_and_reported_until_the_office_resumes() {
     let mut cooperative = Cooperative::new();
     let mut offices = std::collections::BTreeMap::new();
     let find_collision = |name| {

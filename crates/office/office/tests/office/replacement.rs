@@ -76,7 +76,7 @@ fn replaces_the_lowest_escrow_over_both_branches_of_a_fork() {
         cooperative.spread_partitioned_updates(&[twin, 2, 3]);
         cooperative.spread_updates(&[4, 0, 1]);
         cooperative.spread_updates(&VOTERS);
-        assert!(!cooperative.office.get_node().is_in_good_standing(ChargerId(4)));
+        assert!(!cooperative.office.get_node().is_active(ChargerId(4)));
         assert_eq!(cooperative.replace_stranded_credit(), 3_000);
         assert_eq!(cooperative.get_terms_wh(), [11_000, 0, 4_000, 0, 7_000]);
     }

@@ -4,7 +4,7 @@ use super::TransactionState::{Credited, Doubtful, Refunded, Reversed, Unmatched,
 use super::bookings::Bookings;
 use super::identity::{Identity, identify_reports};
 use super::reports::{LIST_SOURCE, Report, ReportKind, Reports};
-use super::standing_orders::{ListFile, Resemblance, StandingOrders};
+use super::standing_orders::{DuplicateMatch, ListFile, StandingOrders};
 use super::transactions::convert_to_booking_time;
 use super::{BankTransactionRow, BankTransactions};
 use crate::accounting::payments::{compute_match_key, convert_to_local_day};
@@ -119,14 +119,14 @@ impl<'a> PaymentList<'a> {
             _ => {}
         }
         let resemblance = match self.has_transaction_ids {
-            _ if known_id.is_some() => Resemblance::None,
+            _ if known_id.is_some() => DuplicateMatch::None,
             true => self.standing_orders.find_payment_without_id(payment, report)?,
             false => self.standing_orders.find_payments_with_id(report)?,
         };
         match resemblance {
-            Resemblance::None => {}
-            Resemblance::Known(id) => return reports.add_report(&id, report).map(|_| PaymentOutcome::Unchanged),
-            Resemblance::Doubtful(mut ids) => {
+            DuplicateMatch::None => {}
+            DuplicateMatch::Known(id) => return reports.add_report(&id, report).map(|_| PaymentOutcome::Unchanged),
+            DuplicateMatch::Doubtful(mut ids) => {
                 let other_ids = Vec::from_iter(candidate_ids.into_iter().flatten().filter(|id| !ids.contains(id)));
                 ids.extend(other_ids);
                 candidate_ids = Some(ids);

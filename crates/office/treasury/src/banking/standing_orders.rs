@@ -16,7 +16,7 @@ use crate::{DAY_S, Members, NewPayment, Payments, Result, Treasury};
 const MAX_REPETITION_DELAY_DAYS: i64 = 5;
 
 /// The stored payments that a row may be.
-pub(super) enum Resemblance {
+pub(super) enum DuplicateMatch {
     None,
     /// The transaction has the row's payer reference, member, amount and date.
     Known(String),
@@ -89,13 +89,13 @@ impl<'a> StandingOrders<'a> {
 
     /// For a row with a new transaction ID. Finds the payment that a list without transaction IDs has identified by the
     /// row's reference. Only one ID can be that payment's.
-    pub fn find_payment_without_id(&self, payment: &NewPayment, report: &Report) -> Result<Resemblance> {
-        let Some(reference) = &payment.text else { return Ok(Resemblance::None) };
+    pub fn find_payment_without_id(&self, payment: &NewPayment, report: &Report) -> Result<DuplicateMatch> {
+        let Some(reference) = &payment.text else { return Ok(DuplicateMatch::None) };
         let (owner, reports) =
             (Members::new(self.treasury).get_member(&payment.member_id)?, Reports::new(self.treasury));
         let mut stored_payments = Payments::new(self.treasury).list_payments(reference)?;
         stored_payments.retain(|stored| stored.text.is_none() && stored.matches_payment(payment, &owner));
-        let Some(stored) = stored_payments.pop() else { return Ok(Resemblance::None) };
+        let Some(stored) = stored_payments.pop() else { return Ok(DuplicateMatch::None) };
         let row = BankTransactions::new(self.treasury).find_by_payment(reference)?;
         let is_claimed =
             row.as_ref().map_or(Ok(false), |row| reports.has_other_listed_id(&row.id, &stored.match_key))?;
@@ -105,14 +105,14 @@ impl<'a> StandingOrders<'a> {
         let is_expired = report.day - stored.get_day() > MAX_UNDATED_AGE_DAYS
             && reports.list_rows_with_text(report)?.iter().any(is_recurrence);
         Ok(match row {
-            _ if is_claimed || is_expired => Resemblance::None,
-            Some(row) if stored.is_dated && report.is_dated && row.state != Void => Resemblance::Known(row.id),
-            row => Resemblance::Doubtful(Vec::from_iter(row.filter(|row| row.state != Void).map(|row| row.id))),
+            _ if is_claimed || is_expired => DuplicateMatch::None,
+            Some(row) if stored.is_dated && report.is_dated && row.state != Void => DuplicateMatch::Known(row.id),
+            row => DuplicateMatch::Doubtful(Vec::from_iter(row.filter(|row| row.state != Void).map(|row| row.id))),
         })
     }
 
     /// For a row with a new reference and no transaction ID. Finds the rows that had this reference beside an ID.
-    pub fn find_payments_with_id(&self, report: &Report) -> Result<Resemblance> {
+    pub fn find_payments_with_id(&self, report: &Report) -> Result<DuplicateMatch> {
         let mut listed_reports = Reports::new(self.treasury).list_rows_with_text(report)?;
         listed_reports.retain(|listed| match listed.is_dated {
             _ if !report.is_dated => true,
@@ -120,6 +120,6 @@ impl<'a> StandingOrders<'a> {
             false => report.day <= listed.day + MAX_DATE_DISTANCE_DAYS,
         });
         let ids = Vec::from_iter(listed_reports.into_iter().map(|listed| listed.transaction_id));
-        Ok(if ids.is_empty() { Resemblance::None } else { Resemblance::Doubtful(ids) })
+        Ok(if ids.is_empty() { DuplicateMatch::None } else { DuplicateMatch::Doubtful(ids) })
     }
 }

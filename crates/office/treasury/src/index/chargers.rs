@@ -78,7 +78,7 @@ impl<'a> ChargerIndex<'a> {
                     info.position.map(|position| position.1),
                     standing,
                     proof,
-                    if node.is_in_good_standing(charger) { log.held.max(stored_length) } else { log.held },
+                    if node.is_active(charger) { log.held.max(stored_length) } else { log.held },
                     log.finalized,
                     update_time,
                     statement_time,

@@ -1,4 +1,4 @@
-//! The time that a majority of the validators have reached. See `journal/ledger-time.md`.
+//! The time that a majority of the validators have reached. See `journal/decisions/office/ledger-time.md`.
 
 use std::collections::HashMap;
 

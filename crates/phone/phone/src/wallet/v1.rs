@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cowbridge_placement::Forecast;
 use cowbridge_protocol::{
-    ChargerId, DriverId, GrantSlip, Hash, PublicKey, Record, RecordNumber, SecretKey, Signed, TransferOrder,
+    ChargerId, DriverId, GrantNotification, Hash, PublicKey, Record, RecordNumber, SecretKey, Signed, TransferOrder,
 };
 use serde::Deserialize;
 
@@ -104,7 +104,7 @@ pub(crate) struct WalletUpdate {
     key: PublicKey,
     key_record: Option<Arc<Record>>,
     holdings_wh: Vec<(ChargerId, u32)>,
-    grants: Vec<GrantSlip>,
+    grants: Vec<GrantNotification>,
 }
 
 impl From<WalletUpdate> for cowbridge_protocol::WalletUpdate {

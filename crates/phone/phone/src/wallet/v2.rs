@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cowbridge_placement::Forecast;
-use cowbridge_protocol::{AllowanceSlip, ChargerId, DriverId, Hash, Record, RecordNumber, SecretKey};
+use cowbridge_protocol::{AllowanceNotification, ChargerId, DriverId, Hash, Record, RecordNumber, SecretKey};
 use serde::Deserialize;
 
 use super::{OwnPayment, OwnTransfer, Site, WatchedReceipt};
@@ -31,7 +31,7 @@ pub(crate) struct Wallet {
     key_record: Option<Arc<Record>>,
     last_record: Option<RecordNumber>,
     grants: BTreeMap<RecordNumber, Arc<Record>>,
-    allowances: Vec<AllowanceSlip>,
+    allowances: Vec<AllowanceNotification>,
     has_reserve: bool,
     sites: BTreeMap<ChargerId, Site>,
     accounts: AccountView,

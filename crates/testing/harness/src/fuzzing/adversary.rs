@@ -12,11 +12,13 @@ use cowbridge_office::{AccountKeys, ChargerLifecycle};
 use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{
     Accusation, Allowance, Attestation, ChargerId, Claim, DriverId, Entry, Evidence, MAX_ENTRY_BYTES, Operation, Path,
-    PrivateRecord, Proof, Receipt, ReceiptTerms, Record, RecordContent, RecordRun, Segment, SegmentWriter, Side,
-    TopUpRequest, WireCertificate,
+    PrivateRecord, Proof, Receipt, ReceiptTerms, Record, RecordContent, RecordRun, Segment, SegmentWriter,
+    TopUpRequest, VotePhase, WireCertificate,
 };
 use cowbridge_storage::MemoryDisk;
-use cowbridge_sync::{LogPosition, Message, Need, RecordSet, RequestedHead, StatementPosition, Summary, pack_records};
+use cowbridge_sync::{
+    EntryRequest, LogPosition, Message, RecordSet, RequestedHead, StatementPosition, Summary, pack_records,
+};
 
 use super::checkpoint_values::{generate_certificate, generate_positions, generate_update};
 use super::key_values::{generate_key_delivery, generate_key_id};
@@ -177,12 +179,13 @@ impl Adversary {
 
     /// Lets one Byzantine node, or both, sign the same claims.
     fn sign_statements(&mut self, input: &mut Unstructured) -> Result<Vec<Message>> {
-        let mut claims = vec![[None; Side::COUNT]; *input.choose(&[4, 4, 5, 70])?];
+        let mut claims = vec![[None; VotePhase::COUNT]; *input.choose(&[4, 4, 5, 70])?];
         for _ in 0..input.int_in_range(1..=4)? {
             let (log, claim) = self.select_claim(input)?;
             let log = if input.int_in_range(0..=7)? == 7 { input.choose_index(claims.len())? } else { log.to_index() };
-            let side = *input.choose(&[Side::Accepted, Side::Echoed, Side::Voted, Side::Ratified])?;
-            claims[log][side as usize] = Some(claim);
+            let phase =
+                *input.choose(&[VotePhase::Accepted, VotePhase::Echoed, VotePhase::Voted, VotePhase::Ratified])?;
+            claims[log][phase as usize] = Some(claim);
         }
         let (digested_mask, is_stopped): (u8, bool) = input.arbitrary()?;
         let singles = (0..claims.len() as u32).filter(|log| digested_mask >> (log % 8) & 1 == 0);
@@ -286,7 +289,7 @@ impl Adversary {
             _ => Attestation::Statement {
                 statement: input.choose(&self.statements)?.clone(),
                 log: ChargerId(generate_number(input)?),
-                side: *input.choose(&Side::ALL)?,
+                phase: *input.choose(&VotePhase::ALL)?,
                 opening: generate_list(input, 4, |input| Ok(self.select_claim(input)?.1.hash))?,
             },
         })
@@ -360,7 +363,7 @@ impl Adversary {
             Ok(RequestedHead { log, claim, floor: generate_number(input)? })
         })?;
         summary.needs = generate_list(input, 3, |input| {
-            Ok(Need {
+            Ok(EntryRequest {
                 log: ChargerId(generate_number(input)?),
                 start: generate_number(input)?,
                 entry_count: generate_number(input)?,

@@ -4,8 +4,8 @@ use cowbridge_ledger::{Authorizations, Chain, Citations, LogState};
 use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{
     Certificate, ChargerId, Claim, Entry, Evidence, FileDigest, Genesis, LedgerFormat, LedgerKey, PrivateRecord, Proof,
-    PublicRecord, SegmentReader, SegmentWriter, Side, SnapshotDescriptor, Statement, StatementDecoder,
-    StatementEncoder, TopUpRequest, TransferList, WalletUpdate, decode_listed_items,
+    PublicRecord, SegmentReader, SegmentWriter, SnapshotDescriptor, Statement, StatementDecoder, StatementEncoder,
+    TopUpRequest, TransferList, VotePhase, WalletUpdate, decode_listed_items,
 };
 use cowbridge_storage::frames::read_frames;
 use cowbridge_sync::{
@@ -69,14 +69,14 @@ pub fn fuzz_statement(bytes: &[u8]) {
         let coding = encoder.encode_with_density(&statement, is_dense).unwrap();
         assert_eq!(decoder.decode_statement(&coding).unwrap(), bytes);
     }
-    for side in Side::ALL {
+    for phase in VotePhase::ALL {
         for section in statement.list_sections() {
             section.decode_quorum_set().iter().for_each(|quorum_set| Statement::check_quorum_set(quorum_set).unwrap());
-            assert!(section.list_digested(side).all(|(log, length)| length == statement.get_length(log, side)));
+            assert!(section.list_digested(phase).all(|(log, length)| length == statement.get_length(log, phase)));
         }
         for log in ChargerId::range(0..40).chain([ChargerId::MAX]) {
-            let claim = statement.open_claim(log, side, &[[0; 32]]);
-            assert!(claim.is_none_or(|claim| claim.length == statement.get_length(log, side)));
+            let claim = statement.open_claim(log, phase, &[[0; 32]]);
+            assert!(claim.is_none_or(|claim| claim.length == statement.get_length(log, phase)));
         }
     }
 }
@@ -126,7 +126,9 @@ pub fn fuzz_message(bytes: &[u8]) {
                 let certificate = wire.and_then(|wire| Certificate::verify(wire, directory, |_, _| None).ok());
                 assert!(certificate.is_none_or(|certificate| certificate.list_signatures().is_empty()));
             }
-            Ok(Message::Shortfall(shortfall) | Message::TransientShortfall(shortfall)) => _ = shortfall.check_limits(),
+            Ok(Message::MissingDataReport(shortfall) | Message::TransientMissingDataReport(shortfall)) => {
+                _ = shortfall.check_limits()
+            }
             Ok(Message::SnapshotRequests(requests)) => {
                 let requests = SnapshotRequest::check_limits(requests).unwrap_or_default();
                 requests.iter().for_each(|request| _ = request.missing.list_indexes(100, &Salt::default()));

@@ -99,7 +99,7 @@ fn buy_energy(cooperative: &mut Cooperative, input: &mut Unstructured) -> Result
     }
     if input.arbitrary()? {
         cooperative.send_courier_to_office();
-        cooperative.send_courier(CHARGER);
+        cooperative.run_relay_contact(CHARGER);
     }
     let (connector, requested_wh) = (input.int_in_range(0..=2)?, generate_number(input)? % 20_000 + 1);
     let plug_in = PlugIn { connector, ..cooperative.plan_plug_in(requested_wh) };

@@ -90,7 +90,7 @@ fn any_charger_reports_what_each_session_delivered() {
     }
     for (sequence, delivered_wh) in [(2, 1), (1, 7_300), (0, 2), (3, 5_000)] {
         cooperative.machines[0].charger.close_session(sequence, delivered_wh, cooperative.time).unwrap();
-        cooperative.send_courier(ChargerId(0));
+        cooperative.run_relay_contact(ChargerId(0));
     }
     assert_eq!(get_total_wh(&cooperative), TOTAL_WH - 45_000);
     cooperative.converge();
@@ -252,7 +252,7 @@ fn wallet_learns_of_a_grant_that_it_never_requested_and_counts_it_once() {
     };
     let update = cooperative.office.top_up(&request, "standing order", 0).unwrap();
     cooperative.send_courier_to_office();
-    cooperative.send_courier(ChargerId(0));
+    cooperative.run_relay_contact(ChargerId(0));
     for charger in [0, 1, 2, 3, 0, 1].map(ChargerId) {
         visit_charger(&mut cooperative, charger);
         assert_eq!(get_total_wh(&cooperative), TOTAL_WH + 10_000, "charger={charger}");
@@ -273,7 +273,7 @@ fn lost_receipt_is_obtainable_after_a_restore_a_replacement_and_a_block() {
             _ => {
                 AccountKeys::new(&mut cooperative.office).block_account(DriverId(0), cooperative.time).unwrap();
                 cooperative.send_courier_to_office();
-                cooperative.send_courier(ChargerId(0));
+                cooperative.run_relay_contact(ChargerId(0));
                 assert_eq!(cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000), Err(Refusal::AccountBlocked));
             }
         }
@@ -427,7 +427,7 @@ fn credit_is_stranded_and_then_replaced_after_a_conviction_that_phones_cannot_ve
     cooperative.send_courier_to_office();
     Replacements::new(&mut cooperative.office).replace_stranded_credit(cooperative.time).unwrap();
     cooperative.send_courier_to_office();
-    cooperative.send_courier(ChargerId(1));
+    cooperative.run_relay_contact(ChargerId(1));
     visit_charger(&mut cooperative, ChargerId(1));
     let balance = cooperative.phones[0].get_balance(cooperative.time);
     assert_eq!((balance.get_total_wh(), balance.stranded), (TOTAL_WH, Vec::new()));

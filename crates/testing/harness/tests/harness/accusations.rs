@@ -178,9 +178,9 @@ fn quiet_charger_passes_on_a_prefix_from_an_upload_that_other_logs_would_fill() 
         // With a day between visitors, charger 4 prefers stripped entries.
         for _ in 0..2 {
             cooperative.time += 86_400;
-            cooperative.send_courier(ChargerId(4));
+            cooperative.run_relay_contact(ChargerId(4));
         }
-        cooperative.send_courier(ChargerId(0));
+        cooperative.run_relay_contact(ChargerId(0));
         run_short_contact(&mut cooperative, 4);
         assert!((1..1_200).contains(&cooperative.machines[4].get_node().get_replica().get_held_length(ChargerId(2))));
         assert_eq!(carry_updates(&mut cooperative, [4, 5]), (200, true), "signer={signer}");
@@ -193,7 +193,7 @@ fn upload_leaves_room_for_the_prefix_of_a_new_accusation() {
     deliver_log(&mut cooperative, &build_sales(ACCUSED, 149, DriverId(1)));
     let other_node = cooperative.machines[1].charger.get_node_mut();
     other_node.receive_segments(&build_sales(ChargerId(5), 1_200, DriverId(0)).encode()).unwrap();
-    cooperative.send_courier(ChargerId(1));
+    cooperative.run_relay_contact(ChargerId(1));
     run_short_contact(&mut cooperative, 0);
     assert!((1..1_200).contains(&cooperative.machines[0].get_node().get_replica().get_held_length(ChargerId(5))));
     run_short_contact(&mut cooperative, 2);
@@ -218,7 +218,7 @@ fn flooder_is_convicted_with_very_short_contacts() {
             cooperative.replace_courier();
             for charger in ChargerId::range(0..FLOODER.0 + 1).rev().cycle().take(10) {
                 cooperative.time += DAY_S / 10;
-                cooperative.send_courier(charger);
+                cooperative.run_relay_contact(charger);
             }
             cooperative.machines[0].get_node().get_evidence().contains_key(&FLOODER)
         })

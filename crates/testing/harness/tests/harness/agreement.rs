@@ -89,15 +89,15 @@ fn old_own_entry_that_no_phone_has_delivered_leaves_with_a_short_download() {
     for _ in 0..14 {
         for charger in ChargerId::range(0..2) {
             (0..12).for_each(|_| _ = cooperative.buy_energy(DriverId(charger.0 + 1), charger, 100).unwrap());
-            cooperative.send_courier(charger);
+            cooperative.run_relay_contact(charger);
         }
-        cooperative.send_courier(ChargerId(3));
+        cooperative.run_relay_contact(ChargerId(3));
         cooperative.replace_courier();
         cooperative.time += 86_400;
     }
     let plug_in = PlugIn { window_bytes: 2_000, ..cooperative.plan_plug_in(0) };
     run_contact(&mut cooperative.courier, &mut cooperative.machines[3].charger, plug_in, usize::MAX);
-    cooperative.send_courier(ChargerId(1));
+    cooperative.run_relay_contact(ChargerId(1));
     let [delivered_length, own_length] =
         [1, 3].map(|charger| cooperative.machines[charger].get_node().get_replica().get_held_length(ChargerId(3)));
     assert_eq!(delivered_length, own_length);
@@ -110,7 +110,7 @@ fn vote_for_an_already_accepted_entry_completes_a_fast_quorum() {
     cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).unwrap();
     for (route, expected_payment_count) in [([0, 1, 2], 0), ([0, 3, 2], 1)] {
         cooperative.replace_courier();
-        route.into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+        route.into_iter().for_each(|charger| _ = cooperative.run_relay_contact(ChargerId(charger)));
         assert_eq!(
             cooperative.machines[2].list_final_payments(ChargerId(0)).len(),
             expected_payment_count,

@@ -13,8 +13,8 @@ use cowbridge_protocol::{
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
 use cowbridge_sync::{CheckpointSubject, CheckpointUpdate, Message, ValleyCheckpoints};
 
-/// Valley 0 has nine chargers, of which any six are a quorum and any four a certificate. Valley 1 has four, of which any
-/// three are a quorum, without an echo rule.
+/// Valley 0 has nine chargers, of which any six are a quorum and any four a certificate. Valley 1 has four, of which
+/// any three are a quorum, without an echo rule.
 pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
     let mut founding = Founding::from_valley_sizes(&[9, 4]);
     let rules = [("valley-0".into(), EchoRule::new(build_set(0), 2).unwrap())];
@@ -164,7 +164,9 @@ fn proposals_stay_near_the_validators_until_the_certificate_is_overdue() {
     for hour in 0..24 * 9 {
         cooperative.time += 3_600 - 180;
         cooperative.replace_courier();
-        [DISTANT, ChargerId(hour % 9), DISTANT].into_iter().for_each(|charger| _ = cooperative.send_courier(charger));
+        [DISTANT, ChargerId(hour % 9), DISTANT]
+            .into_iter()
+            .for_each(|charger| _ = cooperative.run_relay_contact(charger));
         assert!(
             hour >= 5 * 24 - 12 || get_checkpoints(&cooperative, DISTANT).list_proposals().is_empty(),
             "hour={hour}"
@@ -489,10 +491,10 @@ fn phone_carries_a_certificate_across_its_restart_and_none_with_too_few_signers(
     let update = CheckpointUpdate { subject: CheckpointSubject::New(checkpoint), is_whole: true, hashes, signatures };
     liar.exchange(&mut cooperative.courier, &[Message::Checkpoint(update), Message::End]).unwrap();
     deliver_certificate(&mut cooperative, ChargerId(9), certify_claims(&[(ORIGIN, branch.get_claim(9))]));
-    cooperative.send_courier(ChargerId(9));
+    cooperative.run_relay_contact(ChargerId(9));
     cooperative.courier.save_relay(cooperative.time).unwrap();
     cooperative.courier = Phone::open(FOUNDING.region.clone(), Box::new(disk)).unwrap();
-    cooperative.send_courier(DISTANT);
+    cooperative.run_relay_contact(DISTANT);
     assert_eq!(get_certified_claim(&cooperative, DISTANT, ORIGIN), Some(branch.get_claim(9)));
 }
 
@@ -517,7 +519,7 @@ fn forged_founding_certificate_displaces_no_verified_one_on_a_phone() {
     liar.exchange(&mut cooperative.courier, &[Message::Checkpoint(update), Message::End]).unwrap();
     // A restart drops the charger's certificates.
     cooperative.machines[DISTANT].restart(0);
-    cooperative.send_courier(DISTANT);
+    cooperative.run_relay_contact(DISTANT);
     assert_eq!(cooperative.machines[DISTANT].find_certified_checkpoint(DISTANT), Some(&expected));
 }
 

@@ -220,7 +220,7 @@ fn download_of_a_distant_log_exposes_a_fork_at_the_shorter_tip_of_the_phone() {
     force_distant(&mut cooperative, DISTANT);
     deliver_entries(&mut cooperative, DISTANT, &branches[1]);
     for charger in [ChargerId(0), DISTANT, DISTANT] {
-        cooperative.send_courier(charger);
+        cooperative.run_relay_contact(charger);
     }
     assert!(cooperative.machines[DISTANT].get_node().get_evidence().contains_key(&ORIGIN));
 }
@@ -379,10 +379,10 @@ fn phone_brings_only_new_items_keeps_the_list_across_its_restart_and_reads_nothi
         (0..transfer_count).for_each(|_| branch.append_transfer(DRIVER, DISTANT, 100));
         certify_branch(&mut cooperative, &branch);
         std::mem::swap(&mut cooperative.courier, &mut phone);
-        cooperative.send_courier(ChargerId(0));
+        cooperative.run_relay_contact(ChargerId(0));
         cooperative.courier.save_relay(cooperative.time).unwrap();
         cooperative.courier = Phone::open(FOUNDING.region.clone(), Box::new(disk.clone())).unwrap();
-        cooperative.send_courier(DISTANT);
+        cooperative.run_relay_contact(DISTANT);
         std::mem::swap(&mut cooperative.courier, &mut phone);
         assert_eq!(get_list(&cooperative, DISTANT), get_list(&cooperative, ChargerId(0)));
     }

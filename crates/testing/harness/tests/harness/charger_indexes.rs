@@ -24,11 +24,11 @@ fn gossip_for_two_weeks(cooperative: &mut Cooperative, machines: &[ChargerId]) {
     }
 }
 
-/// Adds the machine that `enrolment` enrols with the key of `key_index`, with `entry_count` entries in its log.
-fn install_charger(cooperative: &mut Cooperative, enrolment: Arc<Record>, key_index: u32, entry_count: u32) {
-    let id = enrolment.value.read_public().unwrap().get_enrolment().unwrap().0;
+/// Adds the machine that `enrollment` enrols with the key of `key_index`, with `entry_count` entries in its log.
+fn install_charger(cooperative: &mut Cooperative, enrollment: Arc<Record>, key_index: u32, entry_count: u32) {
+    let id = enrollment.value.read_public().unwrap().get_enrollment().unwrap().0;
     let secret_key = derive_key("charger", key_index);
-    let identity = Identity { enrolment: Some(enrolment), secret_key, ..FOUNDING.derive_identity(id) };
+    let identity = Identity { enrollment: Some(enrollment), secret_key, ..FOUNDING.derive_identity(id) };
     let mut machine = Machine::provision(&FOUNDING.network, &identity, QuorumSet::new_flat(3, ChargerId::range(0..4)));
     for driver in (100 * key_index..).take(entry_count as usize) {
         let node = machine.charger.get_node_mut();
@@ -125,7 +125,7 @@ fn retiring_a_charger_enrolled_after_a_restore_keeps_finality_in_its_valley() {
     let first_courier =
         std::mem::replace(&mut cooperative.courier, FOUNDING.create_phone(DriverId(9), &MemoryDisk::new()));
     cooperative.send_courier_to_office();
-    cooperative.send_courier(OBSERVER);
+    cooperative.run_relay_contact(OBSERVER);
     let directory = cooperative.machines[OBSERVER].get_node().get_replica().get_directory();
     assert_eq!(directory.get_key(id), Ok(&derive_key("charger", 6).get_public_key()));
 
@@ -139,8 +139,8 @@ fn retiring_a_charger_enrolled_after_a_restore_keeps_finality_in_its_valley() {
     assert_eq!(nodes.map(|node| node.get_replica().get_final_length(ChargerId(0))), [2; 3]);
 }
 
-/// Machines 5 and 6 both have index 5, as release 0.2.0 enrolled them. The validators first meet `known_machine`, and the
-/// observer the other.
+/// Machines 5 and 6 both have index 5, as release 0.2.0 enrolled them. The validators first meet `known_machine`, and
+/// the observer the other.
 fn check_contested_index(known_machine: ChargerId, second_valley: &str) {
     const CONTESTED: ChargerId = ChargerId(5);
     let (mut cooperative, office) = (Cooperative::new(&FOUNDING), &FOUNDING.office_identity);
@@ -148,8 +148,8 @@ fn check_contested_index(known_machine: ChargerId, second_valley: &str) {
         [(5, Epoch::FOUNDING, "valley", 3), (6, Epoch::new(1, 1), second_valley, 70)]
     {
         let info = ChargerInfo { valley: valley.into(), ..Founding::describe_charger(ChargerId(key_index)) };
-        let enrolment = PublicRecord::EnrolCharger { charger: CONTESTED, info };
-        let content = RecordContent::new_public(epoch.get_first_number(), &enrolment);
+        let enrollment = PublicRecord::EnrollCharger { charger: CONTESTED, info };
+        let content = RecordContent::new_public(epoch.get_first_number(), &enrollment);
         let record = Record::sign(content, &office.network, &office.secret_key);
         install_charger(&mut cooperative, record.into(), key_index, entry_count);
     }
@@ -168,7 +168,7 @@ fn check_contested_index(known_machine: ChargerId, second_valley: &str) {
     cooperative.gossip_among(&FOUNDERS);
     for _ in 0..4 {
         cooperative.send_courier_to_office();
-        cooperative.send_courier(ChargerId(0));
+        cooperative.run_relay_contact(ChargerId(0));
     }
 
     let expected_lengths = FOUNDERS.map(|id| cooperative.machines[id].get_node().get_replica().get_held_length(id));
@@ -183,7 +183,7 @@ fn check_contested_index(known_machine: ChargerId, second_valley: &str) {
             Some(&Founding::describe_charger(ChargerId(5))),
             "{case}"
         );
-        assert!(!node.is_in_good_standing(CONTESTED) && node.get_evidence().is_empty(), "{case}");
+        assert!(!node.is_active(CONTESTED) && node.get_evidence().is_empty(), "{case}");
     }
     RecordRecovery::new(&mut cooperative.office).accept_records(cooperative.time).unwrap();
     assert_eq!(cooperative.office.find_hold(false), None);
@@ -205,13 +205,13 @@ fn final_switch_entry_stays_valid_once_its_index_is_contested() {
         Arc::new(Record::sign(RecordContent::new_public(number, &record), &office.network, &office.secret_key))
     };
     let (charger, info) = (CONTESTED, Founding::describe_charger(ChargerId(5)));
-    for lowest_enrolment in [
-        PublicRecord::EnrolChargerUnderPlan { charger, info: info.clone(), plan: plan_number },
-        PublicRecord::EnrolCharger { charger, info: ChargerInfo { valley: "other-valley".into(), ..info } },
+    for lowest_enrollment in [
+        PublicRecord::EnrollChargerUnderPlan { charger, info: info.clone(), plan: plan_number },
+        PublicRecord::EnrollCharger { charger, info: ChargerInfo { valley: "other-valley".into(), ..info } },
     ] {
         let mut cooperative = Cooperative::new(&FOUNDING);
-        let enrolment = PublicRecord::EnrolCharger { charger, info: Founding::describe_charger(ChargerId(6)) };
-        install_charger(&mut cooperative, sign_record(Epoch::new(2, 2).get_first_number(), enrolment), 6, 1);
+        let enrollment = PublicRecord::EnrollCharger { charger, info: Founding::describe_charger(ChargerId(6)) };
+        install_charger(&mut cooperative, sign_record(Epoch::new(2, 2).get_first_number(), enrollment), 6, 1);
         let plan = ValidatorPlan {
             valley: "valley".into(),
             founding_set_hash: ValidatorPlan::hash_quorum_set(&QuorumSet::new_flat(3, ChargerId::range(0..4))),
@@ -233,12 +233,12 @@ fn final_switch_entry_stays_valid_once_its_index_is_contested() {
             });
         };
         spread_record(sign_record(plan_number, PublicRecord::PlanValidators(plan)));
-        spread_record(sign_record(Epoch::new(1, 1).get_first_number(), lowest_enrolment.clone()));
+        spread_record(sign_record(Epoch::new(1, 1).get_first_number(), lowest_enrollment.clone()));
         cooperative.machines[OBSERVER].replace_data_disk(MemoryDisk::new());
         cooperative.gossip_among(&FOUNDERS);
         let final_lengths = [ChargerId(0), OBSERVER]
             .map(|id| cooperative.machines[id].get_node().get_replica().get_final_length(CONTESTED));
-        assert_eq!(final_lengths, [2; 2], "{lowest_enrolment:?}");
+        assert_eq!(final_lengths, [2; 2], "{lowest_enrollment:?}");
     }
 }
 

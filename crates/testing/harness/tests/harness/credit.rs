@@ -8,7 +8,11 @@ use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, OrderResult};
 
 /// Hands over `orders` as driver 0. Returns the (escrow, incoming) Wh that the charger offered first, and the results.
-fn hand_over(cooperative: &mut Cooperative, id: ChargerId, orders: &[TransferOrder]) -> ((u32, u32), Vec<OrderResult>) {
+fn submit_orders(
+    cooperative: &mut Cooperative,
+    id: ChargerId,
+    orders: &[TransferOrder],
+) -> ((u32, u32), Vec<OrderResult>) {
     let (founding, charger) = (cooperative.founding, &mut cooperative.machines[id].charger);
     let mut phone = ScriptedPhone::connect(founding, charger, DEFAULT_WINDOW_BYTES, cooperative.time).unwrap();
     let orders = Message::Orders(orders.iter().map(|&order| founding.sign_order(order)).collect());
@@ -19,7 +23,7 @@ fn hand_over(cooperative: &mut Cooperative, id: ChargerId, orders: &[TransferOrd
 }
 
 fn request_offer(cooperative: &mut Cooperative, charger: ChargerId) -> (u32, u32) {
-    hand_over(cooperative, charger, &[]).0
+    submit_orders(cooperative, charger, &[]).0
 }
 
 const ORDER: TransferOrder =
@@ -54,7 +58,7 @@ fn cloned_wallet_at_six_chargers_spends_no_more_than_its_cap() {
 #[test]
 fn transfer_counts_only_once_it_is_final_and_only_once() {
     let mut cooperative = Cooperative::default();
-    let results = hand_over(&mut cooperative, ChargerId(0), &[ORDER, ORDER]).1;
+    let results = submit_orders(&mut cooperative, ChargerId(0), &[ORDER, ORDER]).1;
     assert_eq!(results, [OrderResult::Executed { sequence: 0, amount_wh: 20_000 }, OrderResult::Declined]);
     cooperative.gossip_among(&[ChargerId(0), ChargerId(1)]);
     assert_eq!(request_offer(&mut cooperative, ChargerId(1)), (OPENING_WH, 20_000));
@@ -108,7 +112,7 @@ fn credit_that_a_source_signs_over_twice_counts_at_most_once() {
 fn order_travels_to_its_source_and_is_executed_once() {
     let mut cooperative = Cooperative::default();
     for charger in [2, 3].map(ChargerId) {
-        assert_eq!(hand_over(&mut cooperative, charger, &[ORDER]).1, [OrderResult::Forwarded]);
+        assert_eq!(submit_orders(&mut cooperative, charger, &[ORDER]).1, [OrderResult::Forwarded]);
     }
     cooperative.converge();
     let offers = [0, 1].map(ChargerId).map(|charger| request_offer(&mut cooperative, charger));
@@ -118,7 +122,7 @@ fn order_travels_to_its_source_and_is_executed_once() {
 #[test]
 fn request_that_arrives_after_its_timeout_is_executed_at_the_next_purchase_also_across_a_restart() {
     let mut cooperative = Cooperative::default();
-    assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
+    assert_eq!(submit_orders(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
     cooperative.time += 14 * 86_400;
     cooperative.converge();
     cooperative.machines[0].restart(1);
@@ -134,13 +138,13 @@ fn request_that_arrives_after_its_timeout_is_executed_at_the_next_purchase_also_
 fn declined_request_stays_declined_after_a_restart_and_its_repetition_is_executed() {
     let mut cooperative = Cooperative::default();
     cooperative.buy_energy(DriverId(0), ChargerId(0), OPENING_WH).unwrap();
-    assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
+    assert_eq!(submit_orders(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
     cooperative.converge();
     top_up_source(&mut cooperative);
     cooperative.machines[0].restart(1);
     cooperative.buy_energy(DriverId(1), ChargerId(0), 1_000).unwrap();
     assert_eq!(request_offer(&mut cooperative, ChargerId(0)), (30_000, 0));
-    assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
+    assert_eq!(submit_orders(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
     cooperative.converge();
     assert_eq!(request_offer(&mut cooperative, ChargerId(0)), (10_000, 0));
 }
@@ -151,13 +155,13 @@ fn declined_or_withdrawn_request_stays_void_after_the_loss_of_the_data_directory
         let mut cooperative = Cooperative::default();
         cooperative.buy_energy(DriverId(0), ChargerId(0), OPENING_WH).unwrap();
         if is_withdrawn {
-            hand_over(
+            submit_orders(
                 &mut cooperative,
                 ChargerId(0),
                 &[TransferOrder { limit_wh: 0, nonce: ORDER.nonce + 1, ..ORDER }],
             );
         }
-        assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
+        assert_eq!(submit_orders(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
         cooperative.converge();
         top_up_source(&mut cooperative);
         cooperative.machines[0].replace_data_disk(MemoryDisk::new());
@@ -172,7 +176,7 @@ fn declined_request_stays_declined_after_damage_to_its_register_and_its_repetiti
     for loses_data in [false, true] {
         let mut cooperative = Cooperative::default();
         cooperative.buy_energy(DriverId(0), ChargerId(0), OPENING_WH).unwrap();
-        assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
+        assert_eq!(submit_orders(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
         cooperative.converge();
         top_up_source(&mut cooperative);
         cooperative.machines[0].secure.flip_bit("declined-requests", 70);
@@ -186,25 +190,30 @@ fn declined_request_stays_declined_after_damage_to_its_register_and_its_repetiti
             cooperative.buy_energy(DriverId(1), ChargerId(0), 1_000).unwrap();
             assert_eq!(request_offer(&mut cooperative, ChargerId(0)), (30_000, 0), "loses_data={loses_data}");
         }
-        assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
+        assert_eq!(submit_orders(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
         cooperative.converge();
         assert_eq!(request_offer(&mut cooperative, ChargerId(0)), (10_000, 0), "loses_data={loses_data}");
     }
 }
 
-/// A documented limit: no log has a withdrawal that was handed to its source. See `journal/declined-request-after-data-loss.md`.
+/// A documented limit: no log has a withdrawal that was handed to its source. See
+/// `journal/decisions/credit/declined-request-after-data-loss.md`.
 #[test]
 #[should_panic(expected = "the withdrawn request stays void")]
 fn withdrawal_that_overtakes_its_request_survives_the_loss_of_the_data_directory() {
     let [control_wh, escrow_wh] = [false, true].map(|loses_data| {
         let mut cooperative = Cooperative::default();
-        hand_over(&mut cooperative, ChargerId(0), &[TransferOrder { limit_wh: 0, nonce: ORDER.nonce + 1, ..ORDER }]);
+        submit_orders(
+            &mut cooperative,
+            ChargerId(0),
+            &[TransferOrder { limit_wh: 0, nonce: ORDER.nonce + 1, ..ORDER }],
+        );
         cooperative.converge();
         if loses_data {
             cooperative.machines[0].replace_data_disk(MemoryDisk::new());
             cooperative.converge();
         }
-        assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
+        assert_eq!(submit_orders(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
         cooperative.converge();
         cooperative.buy_energy(DriverId(1), ChargerId(0), 1_000).unwrap();
         request_offer(&mut cooperative, ChargerId(0)).0
@@ -218,11 +227,11 @@ fn withdrawal_that_overtakes_its_request_voids_only_that_one_also_across_a_resta
     let withdrawal = TransferOrder { limit_wh: 0, nonce: ORDER.nonce + 1, ..ORDER };
     for recipient in [0, 3].map(ChargerId) {
         let mut cooperative = Cooperative::default();
-        hand_over(&mut cooperative, recipient, &[withdrawal]);
+        submit_orders(&mut cooperative, recipient, &[withdrawal]);
         cooperative.converge();
         cooperative.machines[0].restart(1);
         for (nonce, expected_wh) in [(ORDER.nonce, OPENING_WH), (withdrawal.nonce, OPENING_WH - ORDER.limit_wh)] {
-            hand_over(&mut cooperative, ChargerId(2), &[TransferOrder { nonce, ..ORDER }]);
+            submit_orders(&mut cooperative, ChargerId(2), &[TransferOrder { nonce, ..ORDER }]);
             cooperative.converge();
             assert_eq!(request_offer(&mut cooperative, ChargerId(0)).0, expected_wh, "recipient={recipient}");
         }
@@ -234,7 +243,7 @@ fn empty_sessions_of_one_driver_cannot_stop_a_charger_with_one_sale_a_day() {
     let mut cooperative = Cooperative::default();
     // Orders use up the write budget as far as they may.
     for _ in 0..180 {
-        hand_over(&mut cooperative, ChargerId(2), &[ORDER; 8]);
+        submit_orders(&mut cooperative, ChargerId(2), &[ORDER; 8]);
         cooperative.time += 86_400;
     }
     let get_budget =
@@ -255,7 +264,7 @@ fn flood_of_orders_cannot_stop_a_charger_from_selling() {
     let mut cooperative = Cooperative::default();
     // No sale refills the write budget in between.
     for _ in 0..180 {
-        hand_over(&mut cooperative, ChargerId(2), &[ORDER; 8]);
+        submit_orders(&mut cooperative, ChargerId(2), &[ORDER; 8]);
         cooperative.time += 86_400;
     }
     for driver in DriverId::range(0..3) {
@@ -271,11 +280,11 @@ fn request_to_a_busy_source_expires_with_its_authorizations_and_loses_no_credit(
     });
     for (is_source_cut_off, moved_wh) in [(false, ORDER.limit_wh), (true, 0)] {
         let mut cooperative = Cooperative::new(&FOUNDING);
-        assert_eq!(hand_over(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
+        assert_eq!(submit_orders(&mut cooperative, ChargerId(2), &[ORDER]).1, [OrderResult::Forwarded]);
         if is_source_cut_off {
             cooperative.gossip_among(&[1, 2, 3].map(ChargerId));
             cooperative.replace_courier();
-            cooperative.send_courier(ChargerId(1));
+            cooperative.run_relay_contact(ChargerId(1));
         }
         cooperative.converge();
         let offers = [0, 1].map(ChargerId).map(|charger| request_offer(&mut cooperative, charger));

@@ -330,9 +330,9 @@ fn charger_that_meets_its_signature_beyond_its_guard_stops_for_good() {
         cooperative.buy_energy(DriverId(1), ChargerId(1), 1_000).unwrap();
         cooperative.gossip_among(&[ChargerId(0), ChargerId(1)]);
         cooperative.plug_in(DriverId(0), ChargerId(0), requested_wh, usize::MAX);
-        cooperative.send_courier(ChargerId(0));
+        cooperative.run_relay_contact(ChargerId(0));
         cooperative.machines[0] = original;
-        cooperative.send_courier(ChargerId(0));
+        cooperative.run_relay_contact(ChargerId(0));
         cooperative.machines[0].replace_data_disk(MemoryDisk::new());
         let status = cooperative.machines[0].get_node().get_status();
         assert_eq!((status.unavailable, status.is_voter), (Some(Unavailable::Halted), false));
@@ -354,8 +354,10 @@ fn crash_at_any_write_of_a_branch_switch_ends_on_the_final_branch() {
             let receipt = cooperative.buy_energy(DriverId(0), ChargerId(3), 1_000).unwrap();
             cooperative.gossip_among(&[1, 2, 3].map(ChargerId));
             cooperative.machines[0].fault_plan.fail_after(success_count, timing, FaultKind::SyncFailed);
-            let is_complete =
-                [0, 1, 2].repeat(6).into_iter().all(|id| cooperative.send_courier(ChargerId(id)).outcome.is_synced);
+            let is_complete = [0, 1, 2]
+                .repeat(6)
+                .into_iter()
+                .all(|id| cooperative.run_relay_contact(ChargerId(id)).outcome.is_synced);
             match loses_disk {
                 true => cooperative.machines[0].replace_data_disk(MemoryDisk::new()),
                 false => cooperative.machines[0].restart(success_count),

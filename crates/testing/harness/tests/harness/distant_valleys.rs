@@ -115,7 +115,7 @@ fn only_a_large_ledger_leaves_distant_valleys_certified_and_that_from_the_start(
 #[test]
 fn distant_entries_become_final_and_distant_statements_reach_the_office_in_short_windows() {
     let mut cooperative = create_cooperative(&LARGE);
-    cooperative.send_courier(RELAY);
+    cooperative.run_relay_contact(RELAY);
     certify_log(&mut cooperative, ChargerId(8), ENTRY_COUNT);
     // A 64th of it, which relayed statements get otherwise, holds two of them.
     let window_bytes = 60_000;
@@ -153,7 +153,7 @@ fn short_download_has_the_certificate_that_arrived_last() {
 fn count_carrying_phones(state: ValleyState) -> usize {
     let mut cooperative = create_cooperative(&LARGE);
     cooperative.machines[RELAY].charger.get_node_mut().force_valley_state("valley-2", Some(state));
-    cooperative.send_courier(RELAY);
+    cooperative.run_relay_contact(RELAY);
     deliver_distant_logs(&mut cooperative);
     let carries_log = |&driver: &DriverId| {
         cooperative.courier = LARGE.create_phone(driver, &MemoryDisk::new());
@@ -185,7 +185,7 @@ fn short_download_has_the_grants_for_nearby_chargers_ahead_of_later_ones_for_dis
         cooperative.office.top_up(&request, &time.to_string(), time).unwrap();
         let number = cooperative.office.get_node().get_replica().get_held_records().last().unwrap().end - 1;
         cooperative.send_courier_to_office();
-        cooperative.send_courier(RELAY);
+        cooperative.run_relay_contact(RELAY);
         number
     };
     let local_number = sign_top_up(NEIGHBOR);
@@ -230,12 +230,12 @@ fn office_finalizes_by_a_certificate_without_statements() {
     let (mut cooperative, disk, log) = (create_cooperative(&LARGE), MemoryDisk::new(), ChargerId(8));
     certify_log(&mut cooperative, log, ENTRY_COUNT);
     cooperative.courier = LARGE.create_phone(DriverId(99), &disk);
-    (0..4).for_each(|_| _ = cooperative.send_courier(ChargerId(0)));
+    (0..4).for_each(|_| _ = cooperative.run_relay_contact(ChargerId(0)));
     cooperative.courier.save_relay(cooperative.time).unwrap();
     disk.discard_file("relay-statements");
     cooperative.courier = Phone::open(LARGE.region.clone(), Box::new(disk)).unwrap();
     cooperative.send_courier_to_office();
-    cooperative.send_courier(RELAY);
+    cooperative.run_relay_contact(RELAY);
     assert_eq!(get_node(&cooperative, RELAY).get_replica().get_final_length(log), ENTRY_COUNT);
     let replica = cooperative.office.get_node().get_replica();
     assert_eq!(replica.get_held_length(log), ENTRY_COUNT);

@@ -8,7 +8,7 @@ use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, Founding, derive_key};
 use cowbridge_protocol::{
     Accusation, Attestation, BLOCK_LENGTH, ChargerId, Claim, Evidence, LogClaims, MAX_ENTRY_BYTES, Path, Proof,
-    SectionDraft, SegmentWriter, Side, Statement, StatementDraft, VerifyError,
+    SectionDraft, SegmentWriter, Statement, StatementDraft, VerifyError, VotePhase,
 };
 use cowbridge_storage::Disk;
 use cowbridge_sync::{Link, Message, WireVersions};
@@ -29,7 +29,7 @@ impl Fixture {
     /// Charger 0 holds `branches`.
     pub fn new(branches: &[&Branch], padding_section_count: u32) -> Self {
         let mut cooperative = Cooperative::new(&FOUNDING);
-        cooperative.send_courier(ChargerId(0));
+        cooperative.run_relay_contact(ChargerId(0));
         for branch in branches {
             cooperative.machines[0].charger.get_node_mut().receive_segments(&branch.encode()).unwrap();
         }
@@ -72,9 +72,9 @@ pub fn create_branch(log: ChargerId, variant: u8, large_entry_count: u32) -> Bra
     branch
 }
 
-pub fn describe_log(log: ChargerId, claims: &[(Side, Claim)], is_single: bool) -> LogClaims {
-    let find_claim = |side| claims.iter().find(|claim| claim.0 == side).map(|claim| claim.1);
-    LogClaims { log, claims: Side::ALL.map(find_claim), is_single, ..LogClaims::default() }
+pub fn describe_log(log: ChargerId, claims: &[(VotePhase, Claim)], is_single: bool) -> LogClaims {
+    let find_claim = |phase| claims.iter().find(|claim| claim.0 == phase).map(|claim| claim.1);
+    LogClaims { log, claims: VotePhase::ALL.map(find_claim), is_single, ..LogClaims::default() }
 }
 
 #[test]
@@ -82,9 +82,9 @@ fn double_vote_convicts_everywhere_however_far_the_echo_leads() {
     for (lead, padding_section_count) in [(100, 0), (120, 56), (200, 0), (384, 0), (384, 56), (385, 0), (1_100, 0)] {
         let (echoed, second) = (create_branch(FORKING_ORIGIN, 0, lead), create_branch(FORKING_ORIGIN, 1, 100));
         let mut fixture = Fixture::new(&[&echoed], padding_section_count);
-        let claims = [(Side::Echoed, echoed.get_claim(1 + lead)), (Side::Voted, echoed.get_claim(1))];
+        let claims = [(VotePhase::Echoed, echoed.get_claim(1 + lead)), (VotePhase::Voted, echoed.get_claim(1))];
         fixture.deliver_claims(vec![describe_log(FORKING_ORIGIN, &claims, false)], &echoed);
-        let claims = [(Side::Voted, second.get_claim(101))];
+        let claims = [(VotePhase::Voted, second.get_claim(101))];
         fixture.deliver_claims(vec![describe_log(FORKING_ORIGIN, &claims, true)], &second);
         assert_eq!(fixture.list_convictions(), [true; 3], "lead={lead}, padding_section_count={padding_section_count}");
     }
@@ -94,7 +94,7 @@ fn double_vote_convicts_everywhere_however_far_the_echo_leads() {
 fn echo_both_branches(branches: [&Branch; 2], padding_section_count: u32) -> Fixture {
     let mut fixture = Fixture::new(&branches[..1], padding_section_count);
     for (branch, is_single) in branches.into_iter().zip([false, true]) {
-        let claims = [(Side::Echoed, branch.get_claim(branch.get_length()))];
+        let claims = [(VotePhase::Echoed, branch.get_claim(branch.get_length()))];
         fixture.deliver_claims(vec![describe_log(FORKING_ORIGIN, &claims, is_single)], branch);
     }
     // A claim beyond the held length is requested only once its log is stopped.
@@ -127,7 +127,7 @@ fn path_of_a_double_vote_spreads_over_many_short_contacts_and_restarts() {
         cooperative.machines[source].restart(0);
         cooperative.replace_courier();
         let round_count = (1..40).find(|_| {
-            [source, target].into_iter().for_each(|charger| _ = cooperative.send_courier(charger));
+            [source, target].into_iter().for_each(|charger| _ = cooperative.run_relay_contact(charger));
             cooperative.machines[target].get_node().get_evidence().contains_key(&BYZANTINE_VALIDATOR)
         });
         assert!(round_count.is_some_and(|count| count > 4), "target={target} round_count={round_count:?}");
@@ -135,14 +135,14 @@ fn path_of_a_double_vote_spreads_over_many_short_contacts_and_restarts() {
 }
 
 pub fn attest_echo(signer: ChargerId, counter: u32, claim: Claim) -> Box<Attestation> {
-    let side = Side::Echoed;
+    let phase = VotePhase::Echoed;
     let (quorum_set, logs) =
-        (&QuorumSet::new_flat(3, ChargerId::range(0..4)), vec![describe_log(FORKING_ORIGIN, &[(side, claim)], true)]);
+        (&QuorumSet::new_flat(3, ChargerId::range(0..4)), vec![describe_log(FORKING_ORIGIN, &[(phase, claim)], true)]);
     let draft =
         StatementDraft { signer, counter, sections: vec![SectionDraft { quorum_set, logs }], ..Default::default() };
     let statement =
         Statement::sign(FOUNDING.get_directory(), &derive_key("charger", signer.0), &draft).as_bytes().to_vec();
-    Attestation::Statement { statement, log: FORKING_ORIGIN, side, opening: Vec::new() }.into()
+    Attestation::Statement { statement, log: FORKING_ORIGIN, phase, opening: Vec::new() }.into()
 }
 
 #[test]
@@ -212,8 +212,10 @@ fn accept_of_a_stopped_or_single_log_is_no_echo() {
     let [accepted, echoed] = [0, 1].map(|variant| create_branch(FORKING_ORIGIN, variant, 0).get_claim(1));
     let quorum_set = &QuorumSet::new_flat(3, ChargerId::range(0..4));
     for (is_stopped, is_single) in [(false, false), (false, true), (true, false), (true, true)] {
-        let logs =
-            vec![LogClaims { is_stopped, ..describe_log(FORKING_ORIGIN, &[(Side::Accepted, accepted)], is_single) }];
+        let logs = vec![LogClaims {
+            is_stopped,
+            ..describe_log(FORKING_ORIGIN, &[(VotePhase::Accepted, accepted)], is_single)
+        }];
         let draft = StatementDraft { sections: vec![SectionDraft { quorum_set, logs }], ..Default::default() };
         let statement =
             Statement::sign(FOUNDING.get_directory(), &derive_key("charger", 0), &draft).as_bytes().to_vec();
@@ -235,20 +237,21 @@ fn second_echo_convicts_however_the_validator_has_accepted_the_first() {
     let [first, second] = [0, 1].map(|variant| create_branch(FORKING_ORIGIN, variant, 0));
     let mut other = Branch::new(&FOUNDING, OTHER_ORIGIN);
     other.append_filler(10, 0);
-    let accept = describe_log(FORKING_ORIGIN, &[(Side::Accepted, first.get_claim(1))], false);
+    let accept = describe_log(FORKING_ORIGIN, &[(VotePhase::Accepted, first.get_claim(1))], false);
     let accepts = [
         accept,
         LogClaims { is_stopped: true, ..accept },
         LogClaims { is_single: true, ..accept },
-        describe_log(FORKING_ORIGIN, &[(Side::Accepted, Claim { length: 1, hash: [9; 32] })], false),
+        describe_log(FORKING_ORIGIN, &[(VotePhase::Accepted, Claim { length: 1, hash: [9; 32] })], false),
     ];
     for (index, has_explicit_echo) in (0..16).flat_map(|index| [(index, true), (index, false)]) {
-        let echo = describe_log(FORKING_ORIGIN, &[(Side::Echoed, first.get_claim(1))], false);
+        let echo = describe_log(FORKING_ORIGIN, &[(VotePhase::Echoed, first.get_claim(1))], false);
         let logs = [if has_explicit_echo { echo } else { accept }, accepts[index % 4], accepts[index / 4]];
-        let second_echo = describe_log(FORKING_ORIGIN, &[(Side::Echoed, second.get_claim(1))], true);
+        let second_echo = describe_log(FORKING_ORIGIN, &[(VotePhase::Echoed, second.get_claim(1))], true);
         let mut fixture = Fixture::new(&[&first, &other], 0);
         for (length, claims) in (1..).step_by(2).zip(logs.into_iter().chain([second_echo])) {
-            let other_claims = [(Side::Accepted, other.get_claim(length)), (Side::Echoed, other.get_claim(length + 1))];
+            let other_claims =
+                [(VotePhase::Accepted, other.get_claim(length)), (VotePhase::Echoed, other.get_claim(length + 1))];
             let branch = if length == 7 { &second } else { &first };
             fixture.deliver_claims(vec![claims, describe_log(OTHER_ORIGIN, &other_claims, false)], branch);
         }
@@ -278,28 +281,28 @@ fn phone_of_release_0_4_0_gets_no_evidence_that_it_cannot_decode() {
 
 #[test]
 fn double_vote_convicts_although_later_digests_omit_the_first_claim() {
-    for (side, withdraws_first) in Side::ALL.into_iter().flat_map(|side| [(side, false), (side, true)]) {
+    for (phase, withdraws_first) in VotePhase::ALL.into_iter().flat_map(|phase| [(phase, false), (phase, true)]) {
         let [first, second] = [0, 1].map(|variant| create_branch(FORKING_ORIGIN, variant, 0));
         let mut other = Branch::new(&FOUNDING, OTHER_ORIGIN);
         other.append_filler(3, 0);
         let mut fixture = Fixture::new(&[&first, &other], 0);
         let mut deliver_claim = |branch: &Branch, has_claim: bool, is_single, other_length| {
-            let claims = Vec::from_iter(has_claim.then(|| (side, branch.get_claim(1))));
-            let other_claims = describe_log(OTHER_ORIGIN, &[(side, other.get_claim(other_length))], false);
+            let claims = Vec::from_iter(has_claim.then(|| (phase, branch.get_claim(1))));
+            let other_claims = describe_log(OTHER_ORIGIN, &[(phase, other.get_claim(other_length))], false);
             fixture.deliver_claims(vec![describe_log(FORKING_ORIGIN, &claims, is_single), other_claims], branch);
         };
         deliver_claim(&first, true, false, 1);
         deliver_claim(&first, !withdraws_first, false, 2);
         deliver_claim(&second, true, true, 3);
-        assert_eq!(fixture.list_convictions(), [true; 3], "side={side:?}, withdraws_first={withdraws_first}");
+        assert_eq!(fixture.list_convictions(), [true; 3], "phase={phase:?}, withdraws_first={withdraws_first}");
     }
 }
 
 #[test]
 fn statement_is_malformed_if_no_proof_could_open_its_implied_vote() {
     const ECHOED_LENGTH: u32 = 0x0123_0001;
-    let claims = [(Side::Echoed, ECHOED_LENGTH), (Side::Voted, ECHOED_LENGTH - 1)]
-        .map(|(side, length)| (side, Claim { length, hash: [0; 32] }));
+    let claims = [(VotePhase::Echoed, ECHOED_LENGTH), (VotePhase::Voted, ECHOED_LENGTH - 1)]
+        .map(|(phase, length)| (phase, Claim { length, hash: [0; 32] }));
     let (quorum_set, logs) =
         (&QuorumSet::new_flat(3, ChargerId::range(0..4)), vec![describe_log(FORKING_ORIGIN, &claims, false)]);
     let draft = StatementDraft { sections: vec![SectionDraft { quorum_set, logs }], ..Default::default() };

@@ -32,8 +32,8 @@ fn deliver_logs(cooperative: &mut Cooperative, charger: ChargerId, logs: Range<u
     upload_messages(cooperative, charger, ChargerId::range(logs).map(encode_log).collect());
 }
 
-/// Advances the clock by 6 h, and gives `charger` the `messages`. Returns the download for a phone that holds nothing, and
-/// requests the statements of [`SIGNERS`].
+/// Advances the clock by 6 h, and gives `charger` the `messages`. Returns the download for a phone that holds nothing,
+/// and requests the statements of [`SIGNERS`].
 fn upload_messages(cooperative: &mut Cooperative, charger: ChargerId, mut messages: Vec<Message>) -> Vec<Message> {
     cooperative.time += 6 * 3_600;
     let charger = &mut cooperative.machines[charger].charger;
@@ -68,7 +68,7 @@ fn visit_charger(cooperative: &mut Cooperative, phone: &mut Phone, charger: Char
 /// reached `SOURCE` in one contact.
 fn list_carried_logs(driver: DriverId, deliveries: impl IntoIterator<Item = Range<u32>>) -> Vec<ChargerId> {
     let (mut cooperative, mut phone) = (Cooperative::new(&FOUNDING), FOUNDING.create_phone(driver, &MemoryDisk::new()));
-    cooperative.send_courier(SOURCE);
+    cooperative.run_relay_contact(SOURCE);
     deliveries.into_iter().for_each(|logs| deliver_logs(&mut cooperative, SOURCE, logs));
     visit_charger(&mut cooperative, &mut phone, SOURCE, SHORT_WINDOW_BYTES);
     visit_charger(&mut cooperative, &mut phone, ChargerId(0), DEFAULT_WINDOW_BYTES);
@@ -105,7 +105,7 @@ fn short_download_exposes_a_fork_in_any_valley() {
         branch.append_payment(DriverId(0), 200, DriverId(0));
         upload_messages(&mut cooperative, ChargerId(0), vec![Message::Segments(branch.encode())]);
         visit_charger(&mut cooperative, &mut phone, ChargerId(0), DEFAULT_WINDOW_BYTES);
-        cooperative.send_courier(SOURCE);
+        cooperative.run_relay_contact(SOURCE);
         deliver_logs(&mut cooperative, SOURCE, 2..SOURCE.0);
         visit_charger(&mut cooperative, &mut phone, SOURCE, SHORT_WINDOW_BYTES);
         visit_charger(&mut cooperative, &mut phone, ChargerId(1), DEFAULT_WINDOW_BYTES);
@@ -128,7 +128,7 @@ fn assert_tips_continue(round_count: u32, entry_count: u32) {
     let (mut cooperative, mut phone) =
         (Cooperative::new(&FOUNDING), FOUNDING.create_phone(DriverId(10), &MemoryDisk::new()));
     let mut branches = Vec::from_iter(ChargerId::range(2..SOURCE.0).map(|log| Branch::new(&FOUNDING, log)));
-    cooperative.send_courier(SOURCE);
+    cooperative.run_relay_contact(SOURCE);
     for round in 0..round_count {
         let extend_branch = |branch: &mut Branch| {
             (0..entry_count).for_each(|_| branch.append_payment(DriverId(0), 100, DriverId(0)));
@@ -223,10 +223,10 @@ fn carry_records(logs: Range<u32>) -> Cooperative {
     (0..40).for_each(|_| cooperative.top_up(DriverId(2), 100));
     AccountKeys::new(&mut cooperative.office).block_account(DriverId(1), cooperative.time).unwrap();
     cooperative.send_courier_to_office();
-    cooperative.send_courier(SOURCE);
+    cooperative.run_relay_contact(SOURCE);
     (0..40).for_each(|_| cooperative.top_up(DriverId(2), 100));
     cooperative.send_courier_to_office();
-    cooperative.send_courier(SOURCE);
+    cooperative.run_relay_contact(SOURCE);
     deliver_logs(&mut cooperative, SOURCE, logs);
     let mut phone = FOUNDING.create_phone(DriverId(0), &MemoryDisk::new());
     visit_charger(&mut cooperative, &mut phone, SOURCE, 9_000);

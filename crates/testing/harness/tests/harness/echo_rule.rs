@@ -7,7 +7,7 @@ use cowbridge_harness::{Branch, DRIVER_COUNT, Founding, Machine, UniformDraft, r
 use cowbridge_phone::PlugIn;
 use cowbridge_protocol::{
     Attestation, ChargerId, Claim, Claims, DriverId, Epoch, Operation, Path, Proof, PublicRecord, Record,
-    RecordContent, Scope, Side, Statement, ValidatorPlan,
+    RecordContent, Scope, Statement, ValidatorPlan, VotePhase,
 };
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::DEFAULT_WINDOW_BYTES;
@@ -79,8 +79,8 @@ impl Fixture {
         self.deliver_statements();
     }
 
-    fn deliver_claim(&mut self, members: &[ChargerId], side: Side, claim: Claim) {
-        members.iter().for_each(|&member| self.member_claims[member][side as usize] = Some(claim));
+    fn deliver_claim(&mut self, members: &[ChargerId], phase: VotePhase, claim: Claim) {
+        members.iter().for_each(|&member| self.member_claims[member][phase as usize] = Some(claim));
         self.deliver_statements();
     }
 
@@ -131,17 +131,17 @@ fn votes_on_a_majority_and_finalizes_on_a_fast_quorum_of_echoes_only() {
     let mut fixture = Fixture::new();
     let branch = fixture.create_branch(&[0]);
     fixture.follow_branch(&branch);
-    for (member, side, expected_lengths) in [
-        (0, Side::Echoed, (0, 1)),
-        (1, Side::Voted, (0, 1)),
-        (2, Side::Echoed, (2, 1)),
-        (1, Side::Accepted, (2, 1)),
-        (3, Side::Ratified, (2, 1)),
-        (3, Side::Echoed, (0, 2)),
+    for (member, phase, expected_lengths) in [
+        (0, VotePhase::Echoed, (0, 1)),
+        (1, VotePhase::Voted, (0, 1)),
+        (2, VotePhase::Echoed, (2, 1)),
+        (1, VotePhase::Accepted, (2, 1)),
+        (3, VotePhase::Ratified, (2, 1)),
+        (3, VotePhase::Echoed, (0, 2)),
     ] {
-        fixture.deliver_claim(&[ChargerId(member)], side, get_head(&branch));
-        let lengths = (fixture.get_statement().get_length(ORIGIN, Side::Voted), fixture.get_final_length());
-        assert_eq!(lengths, expected_lengths, "member={member}, side={side:?}");
+        fixture.deliver_claim(&[ChargerId(member)], phase, get_head(&branch));
+        let lengths = (fixture.get_statement().get_length(ORIGIN, VotePhase::Voted), fixture.get_final_length());
+        assert_eq!(lengths, expected_lengths, "member={member}, phase={phase:?}");
     }
 }
 
@@ -150,31 +150,33 @@ fn accepts_on_a_quorum_of_votes_and_finalizes_on_a_quorum_of_accepts_only() {
     let mut fixture = Fixture::new();
     let branch = fixture.create_branch(&[0]);
     fixture.follow_branch(&branch);
-    fixture.deliver_claim(&[ChargerId(0), ChargerId(1)], Side::Echoed, get_head(&branch));
-    for (members, side, expected_lengths) in [
-        (&[0, 1].map(ChargerId)[..], Side::Voted, (1, 1)),
-        (&[2].map(ChargerId), Side::Voted, (2, 1)),
-        (&[0, 1].map(ChargerId), Side::Accepted, (2, 1)),
-        (&[2].map(ChargerId), Side::Accepted, (2, 2)),
+    fixture.deliver_claim(&[ChargerId(0), ChargerId(1)], VotePhase::Echoed, get_head(&branch));
+    for (members, phase, expected_lengths) in [
+        (&[0, 1].map(ChargerId)[..], VotePhase::Voted, (1, 1)),
+        (&[2].map(ChargerId), VotePhase::Voted, (2, 1)),
+        (&[0, 1].map(ChargerId), VotePhase::Accepted, (2, 1)),
+        (&[2].map(ChargerId), VotePhase::Accepted, (2, 2)),
     ] {
-        fixture.deliver_claim(members, side, get_head(&branch));
-        let lengths = (fixture.get_statement().get_length(ORIGIN, Side::Accepted), fixture.get_final_length());
-        assert_eq!(lengths, expected_lengths, "members={members:?}, side={side:?}");
+        fixture.deliver_claim(members, phase, get_head(&branch));
+        let lengths = (fixture.get_statement().get_length(ORIGIN, VotePhase::Accepted), fixture.get_final_length());
+        assert_eq!(lengths, expected_lengths, "members={members:?}, phase={phase:?}");
     }
 }
 
 #[test]
 fn member_with_a_weaker_set_counts_as_silent() {
-    for (side, members) in [(Side::Echoed, &[0, 1, 2].map(ChargerId)[..]), (Side::Accepted, &[0, 1].map(ChargerId))] {
+    for (phase, members) in
+        [(VotePhase::Echoed, &[0, 1, 2].map(ChargerId)[..]), (VotePhase::Accepted, &[0, 1].map(ChargerId))]
+    {
         let mut fixture = Fixture::new();
         let branch = fixture.create_branch(&[0]);
         fixture.follow_branch(&branch);
         let inner_sets = vec![fixture.declared_sets[0].clone()];
         fixture.declared_sets[0] = QuorumSet { threshold: 1, validators: vec![ChargerId(1)], inner_sets };
-        fixture.deliver_claim(members, side, get_head(&branch));
-        assert_eq!(fixture.get_statement().get_length(ORIGIN, Side::Accepted), 1, "side={side:?}");
-        fixture.deliver_claim(&[ChargerId(3)], side, get_head(&branch));
-        assert_eq!(fixture.get_statement().get_length(ORIGIN, Side::Accepted), 2, "side={side:?}");
+        fixture.deliver_claim(members, phase, get_head(&branch));
+        assert_eq!(fixture.get_statement().get_length(ORIGIN, VotePhase::Accepted), 1, "phase={phase:?}");
+        fixture.deliver_claim(&[ChargerId(3)], phase, get_head(&branch));
+        assert_eq!(fixture.get_statement().get_length(ORIGIN, VotePhase::Accepted), 2, "phase={phase:?}");
     }
 }
 
@@ -198,15 +200,15 @@ fn echoes_one_branch_votes_for_a_second_and_accepts_a_third() {
             assert_eq!(fixture.get_claims(), expected_claims, "restarted, recovered_index={recovered_index:?}");
         };
         fixture.follow_branch(echoed);
-        fixture.deliver_claim(&[ChargerId(3)], Side::Echoed, get_head(echoed));
-        fixture.deliver_claim(&[0, 1, 2].map(ChargerId), Side::Echoed, get_head(voted));
-        fixture.deliver_claim(&[ChargerId(3)], Side::Voted, get_head(voted));
+        fixture.deliver_claim(&[ChargerId(3)], VotePhase::Echoed, get_head(echoed));
+        fixture.deliver_claim(&[0, 1, 2].map(ChargerId), VotePhase::Echoed, get_head(voted));
+        fixture.deliver_claim(&[ChargerId(3)], VotePhase::Voted, get_head(voted));
         let expected_claims = [Some(get_head(echoed)), Some(echoed.get_claim(1)), Some(get_head(voted)), None];
         assert_claims(&mut fixture, expected_claims);
         // A second majority does not release the vote.
-        fixture.deliver_claim(&[0, 1, 2].map(ChargerId), Side::Echoed, get_head(accepted));
+        fixture.deliver_claim(&[0, 1, 2].map(ChargerId), VotePhase::Echoed, get_head(accepted));
         assert_claims(&mut fixture, expected_claims);
-        fixture.deliver_claim(&[ChargerId(0), ChargerId(1)], Side::Accepted, accepted.get_claim(2));
+        fixture.deliver_claim(&[ChargerId(0), ChargerId(1)], VotePhase::Accepted, accepted.get_claim(2));
         assert_claims(&mut fixture, [None, Some(accepted.get_claim(2)), Some(get_head(accepted)), None]);
         assert_eq!(fixture.get_final_length(), 1, "recovered_index={recovered_index:?}");
     }
@@ -218,14 +220,14 @@ fn detached_echo_does_not_count_for_a_newly_accepted_branch() {
     let [echoed, recovered, accepted] =
         [&[0, 0, 0][..], &[0, 0, 1], &[2, 2]].map(|variants| fixture.create_branch(variants));
     fixture.follow_branch(&echoed);
-    fixture.deliver_claim(&[ChargerId(3)], Side::Echoed, get_head(&echoed));
+    fixture.deliver_claim(&[ChargerId(3)], VotePhase::Echoed, get_head(&echoed));
     fixture.machine.replace_data_disk(MemoryDisk::new());
     fixture.follow_branch(&recovered);
-    assert_eq!(fixture.get_claims()[Side::Echoed as usize], Some(get_head(&echoed)));
-    fixture.deliver_claim(&[0, 1, 2].map(ChargerId), Side::Echoed, get_head(&accepted));
-    fixture.deliver_claim(&[ChargerId(0), ChargerId(1)], Side::Accepted, accepted.get_claim(2));
+    assert_eq!(fixture.get_claims()[VotePhase::Echoed as usize], Some(get_head(&echoed)));
+    fixture.deliver_claim(&[0, 1, 2].map(ChargerId), VotePhase::Echoed, get_head(&accepted));
+    fixture.deliver_claim(&[ChargerId(0), ChargerId(1)], VotePhase::Accepted, accepted.get_claim(2));
     assert_eq!(fixture.get_final_length(), 1, "three echoes are no fast quorum");
-    assert_eq!(fixture.get_claims()[Side::Accepted as usize], Some(accepted.get_claim(2)));
+    assert_eq!(fixture.get_claims()[VotePhase::Accepted as usize], Some(accepted.get_claim(2)));
 }
 
 #[test]
@@ -236,13 +238,13 @@ fn unrecoverable_echo_does_not_end_voting() {
         fixture.follow_branch(&lost);
         fixture.machine.replace_data_disk(MemoryDisk::new());
         fixture.follow_branch(&recovered);
-        fixture.deliver_claim(&[0, 1, 2].map(ChargerId), Side::Echoed, get_head(&recovered));
+        fixture.deliver_claim(&[0, 1, 2].map(ChargerId), VotePhase::Echoed, get_head(&recovered));
         let expected_claims = [None, Some(lost.get_claim(1)), Some(get_head(&recovered)), None];
         assert_eq!(fixture.get_claims(), expected_claims, "entry_count={entry_count}");
         assert!(!fixture.get_statement().has_stopped(ORIGIN), "the statement omits the last echo");
-        fixture.deliver_claim(&[0, 1, 2].map(ChargerId), Side::Voted, get_head(&recovered));
+        fixture.deliver_claim(&[0, 1, 2].map(ChargerId), VotePhase::Voted, get_head(&recovered));
         let statement = fixture.get_statement();
-        assert_eq!(statement.get_length(ORIGIN, Side::Accepted), recovered.get_length());
+        assert_eq!(statement.get_length(ORIGIN, VotePhase::Accepted), recovered.get_length());
         assert!(statement.find_section(ORIGIN).unwrap().0.list_implied_echoes().all(|(log, _)| log != ORIGIN));
     }
 }
@@ -254,12 +256,12 @@ fn implied_votes_count_once_the_echoes_are_verified() {
     fixture.branches.pop();
     fixture.is_single = false;
     fixture.follow_branch(&voted);
-    fixture.deliver_claim(&[ChargerId(0), ChargerId(1)], Side::Echoed, get_head(&voted));
-    fixture.deliver_claim(&[ChargerId(0)], Side::Echoed, get_head(&echoed));
-    fixture.deliver_claim(&[0, 1, 2].map(ChargerId), Side::Voted, get_head(&voted));
-    assert_eq!(fixture.get_statement().get_length(ORIGIN, Side::Accepted), 1);
+    fixture.deliver_claim(&[ChargerId(0), ChargerId(1)], VotePhase::Echoed, get_head(&voted));
+    fixture.deliver_claim(&[ChargerId(0)], VotePhase::Echoed, get_head(&echoed));
+    fixture.deliver_claim(&[0, 1, 2].map(ChargerId), VotePhase::Voted, get_head(&voted));
+    assert_eq!(fixture.get_statement().get_length(ORIGIN, VotePhase::Accepted), 1);
     fixture.follow_branch(&echoed);
-    assert_eq!(fixture.get_statement().get_length(ORIGIN, Side::Accepted), 2);
+    assert_eq!(fixture.get_statement().get_length(ORIGIN, VotePhase::Accepted), 2);
 }
 
 #[test]
@@ -269,11 +271,11 @@ fn implied_vote_convicts_only_with_a_conflicting_vote() {
         let [echoed, second] = [&[0, 0, 0][..], second_variants].map(|variants| fixture.create_branch(variants));
         fixture.is_single = false;
         fixture.follow_branch(&echoed);
-        fixture.deliver_claim(&[ChargerId(0), ChargerId(1)], Side::Echoed, get_head(&echoed));
-        fixture.deliver_claim(&[0, 1, 2].map(ChargerId), Side::Voted, echoed.get_claim(2));
+        fixture.deliver_claim(&[ChargerId(0), ChargerId(1)], VotePhase::Echoed, get_head(&echoed));
+        fixture.deliver_claim(&[0, 1, 2].map(ChargerId), VotePhase::Voted, echoed.get_claim(2));
         fixture.is_single = true;
-        fixture.deliver_claim(&[ChargerId(0)], Side::Voted, get_head(&second));
-        assert_eq!(!fixture.machine.get_node().is_in_good_standing(ChargerId(0)), is_conflict);
+        fixture.deliver_claim(&[ChargerId(0)], VotePhase::Voted, get_head(&second));
+        assert_eq!(!fixture.machine.get_node().is_active(ChargerId(0)), is_conflict);
     }
 }
 
@@ -303,11 +305,11 @@ fn implied_vote_opens_only_along_the_echoed_branch() {
 fn conflicting_claims_are_a_proof_unless_an_accept_can_have_released_one() {
     let mut fixture = Fixture::new();
     let branches = [0, 1].map(|variant| fixture.create_branch(&[variant; 2]));
-    for side in Side::TENTATIVE {
+    for phase in VotePhase::TENTATIVE {
         let attest_head = |index: usize, accepted_length| {
             let (mut claims, quorum_set) = ([Claims::default(); LOG_COUNT], &fixture.declared_sets[0]);
-            claims[ORIGIN][Side::Accepted as usize] = Some(branches[index].get_claim(accepted_length));
-            claims[ORIGIN][side as usize] = Some(get_head(&branches[index]));
+            claims[ORIGIN][VotePhase::Accepted as usize] = Some(branches[index].get_claim(accepted_length));
+            claims[ORIGIN][phase as usize] = Some(get_head(&branches[index]));
             let draft = UniformDraft {
                 signer: ChargerId(0),
                 counter: index as u32,
@@ -316,15 +318,15 @@ fn conflicting_claims_are_a_proof_unless_an_accept_can_have_released_one() {
                 singles: &[(ORIGIN, true)],
             };
             let statement = FOUNDING.sign_statement(&draft).as_bytes().to_vec();
-            Box::new(Attestation::Statement { statement, log: ORIGIN, side, opening: Vec::new() })
+            Box::new(Attestation::Statement { statement, log: ORIGIN, phase, opening: Vec::new() })
         };
         for accepted_length in [1, 2] {
             let path = Path { start_hash: get_head(&branches[1]).hash, operations: Vec::new() };
             let proof = Proof::Conflict { shorter: attest_head(0, 1), longer: attest_head(1, accepted_length), path };
             assert_eq!(
                 proof.verify(FOUNDING.get_directory()).is_ok(),
-                side == Side::Echoed || accepted_length == 1,
-                "side={side:?}, accepted_length={accepted_length}"
+                phase == VotePhase::Echoed || accepted_length == 1,
+                "phase={phase:?}, accepted_length={accepted_length}"
             );
         }
     }

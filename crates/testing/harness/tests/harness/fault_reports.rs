@@ -24,7 +24,7 @@ fn visit_charger(cooperative: &mut Cooperative, faults: &[(FaultCause, u64)]) {
         ObservedFault { fault: Fault { connector: 1, cause, is_out_of_service: true, vendor_code }, duration_s }
     });
     cooperative.machines[0].charger.set_faults(faults.collect());
-    cooperative.send_courier(CHARGER);
+    cooperative.run_relay_contact(CHARGER);
 }
 
 fn list_faults(state: &LogState) -> Vec<(FaultCause, u32)> {

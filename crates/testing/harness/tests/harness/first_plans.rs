@@ -33,7 +33,7 @@ fn create_pilot_of(founding: &'static Founding, chargers: &[ChargerId]) -> Coope
     cooperative.hold_all_keys();
     chargers.iter().for_each(|&charger| cooperative.issue_key(charger));
     cooperative.buy_energy(DriverId(0), chargers[0], 1_000).unwrap();
-    cooperative.send_courier(chargers[0]);
+    cooperative.run_relay_contact(chargers[0]);
     cooperative.send_courier_to_office();
     cooperative.office.run_duty(LedgerDuty::Validators, cooperative.time).unwrap();
     cooperative
@@ -173,9 +173,9 @@ fn validator_that_loses_its_data_goes_on_echoing_a_log_that_cites_its_first_plan
     let mut cooperative = create_pilot(&[0, 4, 5, 6, 7].map(ChargerId));
     publish_plan(&mut cooperative, [4, 5, 6, 7].map(ChargerId));
     cooperative.send_courier_to_office();
-    cooperative.send_courier(ChargerId(0));
-    cooperative.send_courier(ChargerId(0));
-    cooperative.send_courier(ChargerId(4));
+    cooperative.run_relay_contact(ChargerId(0));
+    cooperative.run_relay_contact(ChargerId(0));
+    cooperative.run_relay_contact(ChargerId(4));
     // Only the driver's phone has this sale, so the validator accepts the citation before its echo is back.
     cooperative.buy_energy(DriverId(1), ChargerId(0), 1_000).unwrap();
     cooperative.plug_in(DriverId(1), ChargerId(4), 0, usize::MAX);

@@ -35,7 +35,7 @@ fn honest_validators_alone_are_a_fast_quorum() {
     cooperative.gossip_among(&Vec::from_iter(ChargerId::range(0..7)));
     cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).unwrap();
     for charger in ChargerId::range(0..7) {
-        cooperative.send_courier(charger);
+        cooperative.run_relay_contact(charger);
         let payment_count = cooperative.machines[charger].list_final_payments(ChargerId(0)).len();
         assert_eq!(payment_count, usize::from(charger == ChargerId(6)), "charger={charger}");
     }

@@ -1,6 +1,7 @@
 //! No two claims that an honest validator has ever signed are evidence, whatever all other parties do.
 //!
-//! Other tests convict only with the pairs that some node has kept. This one tries every pair, as a tampered charger can.
+//! Other tests convict only with the pairs that some node has kept. This one tries every pair, as a tampered charger
+//! can.
 
 use std::sync::LazyLock;
 
@@ -8,7 +9,7 @@ use cowbridge_fba::{EchoRule, QuorumSet};
 use cowbridge_harness::{Branch, Cooperative, Founding, Machine, derive_key, run_seeds};
 use cowbridge_node::Node;
 use cowbridge_protocol::{
-    Attestation, ChargerId, Claim, LogClaims, Role, Scope, SectionDraft, Side, Statement, StatementDraft,
+    Attestation, ChargerId, Claim, LogClaims, Role, Scope, SectionDraft, Statement, StatementDraft, VotePhase,
 };
 use cowbridge_storage::MemoryDisk;
 use rand::seq::IndexedRandom;
@@ -41,9 +42,9 @@ fn create_branches(founding: &'static Founding) -> [Branch; 3] {
     })
 }
 
-/// Lets each other validator, with some probability, back `claim` on `side`.
-fn deliver_claims(machine: &mut Machine, random: &mut ChaCha8Rng, counter: u32, side: Side, claim: Claim) {
-    let claims = Side::ALL.map(|other| (other == side).then_some(claim));
+/// Lets each other validator, with some probability, back `claim` in `phase`.
+fn deliver_claims(machine: &mut Machine, random: &mut ChaCha8Rng, counter: u32, phase: VotePhase, claim: Claim) {
+    let claims = VotePhase::ALL.map(|other| (other == phase).then_some(claim));
     let logs = vec![LogClaims { log: ORIGIN, claims, is_single: random.random(), ..LogClaims::default() }];
     let node = machine.charger.get_node_mut();
     for signer in ChargerId::range(1..4).filter(|_| random.random_bool(0.7)) {
@@ -58,15 +59,17 @@ fn deliver_claims(machine: &mut Machine, random: &mut ChaCha8Rng, counter: u32, 
 fn list_attested_claims(node: &Node, branches: &[Branch]) -> Vec<(Role, Claim, bool)> {
     let (replica, mut claims) = (node.get_replica(), Vec::new());
     let Some(statement) = node.get_statements().get_statement(HONEST, Scope::Primary) else { return claims };
-    for (side, branch) in Side::ALL.into_iter().flat_map(|side| branches.iter().map(move |branch| (side, branch))) {
+    for (phase, branch) in
+        VotePhase::ALL.into_iter().flat_map(|phase| branches.iter().map(move |branch| (phase, branch)))
+    {
         let find_hash = |(log, length)| match log {
             ORIGIN => Some(branch.get_claim(length).hash),
             _ => replica.get_hash(log, length),
         };
-        let opening = Vec::from_iter(statement.get_section(0).list_digested(side).filter_map(find_hash));
+        let opening = Vec::from_iter(statement.get_section(0).list_digested(phase).filter_map(find_hash));
         let (statement, log) = (statement.as_bytes().to_vec(), ORIGIN);
         let implied_echo = Attestation::ImpliedEcho { statement: statement.clone(), log, opening: opening.clone() };
-        let explicit_claim = Attestation::Statement { statement, log, side, opening };
+        let explicit_claim = Attestation::Statement { statement, log, phase, opening };
         for (attestation, is_implied) in [(explicit_claim, false), (implied_echo, true)] {
             let verified = attestation.verify(replica.get_directory());
             claims.extend(verified.map(|(_, role, _, claim)| (role, claim, is_implied)));
@@ -86,7 +89,7 @@ fn run_seed(seed: u64) -> [bool; 2] {
         // A validator publishes statements only after a contact. A new courier carries no entry back to it.
         if !cooperative.machines[HONEST].get_node().get_status().is_voter {
             cooperative.replace_courier();
-            cooperative.send_courier(HONEST);
+            cooperative.run_relay_contact(HONEST);
         }
         let (machine, length) = (&mut cooperative.machines[HONEST], random.random_range(1..=BRANCH_LENGTH));
         match random.random_range(0..20) {
@@ -100,8 +103,8 @@ fn run_seed(seed: u64) -> [bool; 2] {
             6 => branch = branches.choose(&mut random).unwrap(),
             7..13 => _ = machine.charger.get_node_mut().receive_branches(&branch.fork_at(length).encode()).unwrap(),
             _ => {
-                let side = *Side::ALL.choose(&mut random).unwrap();
-                deliver_claims(machine, &mut random, step, side, branch.get_claim(length));
+                let phase = *VotePhase::ALL.choose(&mut random).unwrap();
+                deliver_claims(machine, &mut random, step, phase, branch.get_claim(length));
             }
         }
         if random.random_bool(0.8) {
@@ -114,8 +117,8 @@ fn run_seed(seed: u64) -> [bool; 2] {
     for (&(role, claim, _), &(other_role, other, _)) in claims.iter().flat_map(|a| claims.iter().map(move |b| (a, b))) {
         let is_conflict = !branches.iter().any(|branch| is_on_branch(claim, branch) && is_on_branch(other, branch));
         assert!(role != other_role || !is_conflict, "seed={seed}: {claim:?} conflicts with {other:?} in role={role:?}");
-        has_switched |=
-            is_conflict && matches!((role, other_role), (Role::Voter(Side::Echoed, _), Role::Voter(Side::Accepted, _)));
+        has_switched |= is_conflict
+            && matches!((role, other_role), (Role::Voter(VotePhase::Echoed, _), Role::Voter(VotePhase::Accepted, _)));
     }
     [has_switched, claims.iter().any(|&(.., is_implied)| is_implied)]
 }

@@ -56,6 +56,6 @@ fn interest_in_invented_signers_does_not_spread() {
     let summary = Summary { statements: ChargerId::range(4..8_000).map(invent).collect(), ..Summary::default() };
     let reference = Summary::decode(*wire, None).unwrap();
     phone.exchange(charger, &[Message::Summary(summary.encode(Some(&reference)))]).unwrap();
-    let byte_count = cooperative.send_courier(ChargerId(0)).byte_count;
+    let byte_count = cooperative.run_relay_contact(ChargerId(0)).byte_count;
     assert!(byte_count < 2_000, "byte_count={byte_count}");
 }

@@ -112,7 +112,7 @@ fn blocks_from_a_false_initial_hash_do_not_break_later_contacts() {
     let mut errors = Vec::new();
     for day in 0..6 {
         cooperative.time += 86_400;
-        errors.extend(cooperative.send_courier(ChargerId(day % 3)).error);
+        errors.extend(cooperative.run_relay_contact(ChargerId(day % 3)).error);
     }
     let convicted = cooperative.machines[0].get_node().get_status().convicted;
     assert_eq!(errors.len(), 0, "last_error={:?}, convicted={convicted:?}", errors.last());
@@ -144,9 +144,9 @@ fn false_accusations_keep_no_real_evidence_off_a_phone() {
             upload_segments(&mut cooperative, ChargerId(0), branch.encode());
         }
         receive_false_accusations(&mut cooperative);
-        cooperative.send_courier(ChargerId(0));
+        cooperative.run_relay_contact(ChargerId(0));
         receive_false_accusations(&mut cooperative);
-        cooperative.send_courier(ChargerId(1));
+        cooperative.run_relay_contact(ChargerId(1));
         assert_eq!(cooperative.machines[1].get_node().get_status().convicted, [ChargerId(4)], "is_fork={is_fork}");
     }
 }

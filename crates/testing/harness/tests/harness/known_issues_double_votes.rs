@@ -3,7 +3,7 @@
 
 use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, derive_key};
-use cowbridge_protocol::{Accusation, ChargerId, SectionDraft, SegmentWriter, Side, Statement, StatementDraft};
+use cowbridge_protocol::{Accusation, ChargerId, SectionDraft, SegmentWriter, Statement, StatementDraft, VotePhase};
 
 use crate::double_votes::{FORKING_ORIGIN, FOUNDING, Fixture, attest_echo, create_branch, describe_log};
 use crate::wide_quorum_sets::{CHARGER_COUNT, SILENT, count_members, create_cooperative, run_day};
@@ -14,7 +14,7 @@ fn double_vote_convicts_after_the_first_claim_has_become_final() {
     let [control, convictions] = [false, true].map(|is_final| {
         let [first, second] = [0, 1].map(|variant| create_branch(FORKING_ORIGIN, variant, 0));
         let describe_echo =
-            |branch: &Branch| describe_log(FORKING_ORIGIN, &[(Side::Echoed, branch.get_claim(1))], true);
+            |branch: &Branch| describe_log(FORKING_ORIGIN, &[(VotePhase::Echoed, branch.get_claim(1))], true);
         let mut fixture = Fixture::new(&[&first], 0);
         fixture.deliver_claims(vec![describe_echo(&first)], &first);
         if is_final {
@@ -45,7 +45,7 @@ fn double_vote_of_a_non_core_member_convicts() {
         for (variant, is_single) in [(0, is_first_single), (1, true)] {
             let mut branch = Branch::new(founding, log);
             branch.append_filler(1, variant);
-            let logs = vec![describe_log(log, &[(Side::Echoed, branch.get_claim(1))], is_single)];
+            let logs = vec![describe_log(log, &[(VotePhase::Echoed, branch.get_claim(1))], is_single)];
             let counter = founding.get_directory().get_roster().count_minutes(time) + 100 + u32::from(variant);
             let sections = vec![SectionDraft { quorum_set, logs }];
             let draft = StatementDraft { signer, counter, sections, ..Default::default() };

@@ -162,7 +162,7 @@ fn busy_charger_spares_most_short_windows_the_checkpoints_while_entries_arrive()
     assert!((1..20).contains(&exchange_count), "exchange_count={exchange_count}");
     for _ in 0..48 {
         cooperative.time += 3_600;
-        cooperative.send_courier(ChargerId(1));
+        cooperative.run_relay_contact(ChargerId(1));
     }
     assert_eq!(count_exchanges(&mut cooperative, valley_bytes), 40);
 }

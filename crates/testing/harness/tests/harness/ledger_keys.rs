@@ -99,7 +99,7 @@ fn thief_holds_later_sales_and_cannot_decrypt_them_or_later_grants() {
     let mut cooperative = Cooperative::new(&FOUNDING);
     let old_receipt = cooperative.buy_energy(DRIVER, SELLER, 1_000).unwrap();
     let id = report_theft(&mut cooperative, THIEF);
-    cooperative.send_courier(SELLER);
+    cooperative.run_relay_contact(SELLER);
     let new_receipt = cooperative.buy_energy(DRIVER, SELLER, 2_000).unwrap();
     assert_eq!(LedgerKeyStatus::read(&cooperative.office).unwrap().waiting_chargers.len(), 6);
     assert_convergence(&mut cooperative);
@@ -170,7 +170,7 @@ fn no_power_loss_or_lost_data_directory_returns_a_charger_to_the_old_key() {
         let machine = &cooperative.machines[REMOTE];
         let old_disk = machine.data.copy_contents();
         machine.fault_plan.fail_after(write_count, FaultTiming::Torn, FaultKind::SyncFailed);
-        let is_complete = cooperative.send_courier(REMOTE).error.is_none();
+        let is_complete = cooperative.run_relay_contact(REMOTE).error.is_none();
         cooperative.machines[REMOTE].restart(write_count);
         let original = cooperative.machines[REMOTE].duplicate().unwrap();
         let replica = original.get_node().get_replica();
@@ -195,7 +195,7 @@ fn no_power_loss_or_lost_data_directory_returns_a_charger_to_the_old_key() {
 fn key_change_survives_in_the_secure_directory_alone() {
     let mut cooperative = Cooperative::new(&FOUNDING);
     let id = report_theft(&mut cooperative, THIEF);
-    cooperative.send_courier(REMOTE);
+    cooperative.run_relay_contact(REMOTE);
     cooperative.restore_office();
     cooperative.replace_courier();
     cooperative.machines[REMOTE.to_index()].replace_data_disk(MemoryDisk::new());
@@ -214,8 +214,8 @@ fn key_that_a_restored_office_gives_to_a_thief_is_refused_and_then_replaced() {
     cooperative.replace_courier();
     report_theft(&mut cooperative, REMOTE);
     let leaked_id = report_theft(&mut cooperative, SECOND_THIEF);
-    cooperative.send_courier(THIEF);
-    cooperative.send_courier(SELLER);
+    cooperative.run_relay_contact(THIEF);
+    cooperative.run_relay_contact(SELLER);
     for charger in [THIEF, SELLER] {
         assert!(get_replica(&cooperative, charger).get_ledger_keys().has_key(leaked_id));
     }
@@ -238,7 +238,8 @@ fn key_that_a_restored_office_gives_to_a_thief_is_refused_and_then_replaced() {
     assert_eq!(cooperative.machines[1].list_final_payments(SELLER).len(), 2);
 }
 
-/// A lost office excludes [`THIEF`], and the restored one [`SECOND_THIEF`]. All chargers but [`REMOTE`] get both changes.
+/// A lost office excludes [`THIEF`], and the restored one [`SECOND_THIEF`]. All chargers but [`REMOTE`] get both
+/// changes.
 fn make_concurrent_changes(founding: &'static Founding, format: LedgerFormat) -> (Cooperative, [KeyId; 2]) {
     let mut cooperative = Cooperative::new(founding);
     let ids = [THIEF, SECOND_THIEF].map(|thief| {
@@ -381,11 +382,11 @@ fn reopen_office_after_changes_during_a_snapshot(change_keys: impl FnOnce(&mut C
 fn copies_of_the_office_that_exclude_the_same_charger_agree_on_the_key() {
     let mut cooperative = Cooperative::new(&FOUNDING);
     let id = report_theft(&mut cooperative, THIEF);
-    cooperative.send_courier(SELLER);
+    cooperative.run_relay_contact(SELLER);
     cooperative.restore_office();
     cooperative.replace_courier();
     report_theft(&mut cooperative, THIEF);
-    cooperative.send_courier(REMOTE);
+    cooperative.run_relay_contact(REMOTE);
     assert_convergence(&mut cooperative);
     assert_eq!(list_current_keys(&cooperative), [id]);
     assert!(!Destinations::new(&cooperative.office).can_hold_credit(THIEF));
@@ -417,7 +418,7 @@ fn retirements_and_convictions_share_one_change_per_week() {
 fn install_new_charger(cooperative: &mut Cooperative) -> ChargerId {
     let info = Founding::describe_charger(ChargerId(7));
     let (id, record) = ChargerLifecycle::new(&mut cooperative.office).enroll_charger(info, cooperative.time).unwrap();
-    let identity = Identity { enrolment: Some(record), ..FOUNDING.derive_identity(id) };
+    let identity = Identity { enrollment: Some(record), ..FOUNDING.derive_identity(id) };
     let (network, policy) = (cooperative.prepare_installation(id), cooperative.machines[0].policy.clone());
     cooperative.machines.push(Machine::provision(&network, &identity, policy));
     id
@@ -467,7 +468,7 @@ fn log_that_selects_an_unknown_key_stalls_alone_and_one_that_repeats_a_key_is_co
 fn charger_without_the_key_confirms_no_accusation_of_an_honest_entry() {
     let mut cooperative = Cooperative::new(&FOUNDING);
     report_theft(&mut cooperative, THIEF);
-    cooperative.send_courier(SELLER);
+    cooperative.run_relay_contact(SELLER);
     let receipt = cooperative.buy_energy(DRIVER, SELLER, 1_000).unwrap();
     let segment = get_replica(&cooperative, SELLER).read_segment(SELLER, 0).unwrap().into_owned();
     let node = cooperative.machines[REMOTE.to_index()].charger.get_node_mut();
@@ -545,7 +546,7 @@ fn thief_opens_no_page_and_can_neither_forge_a_key_nor_replay_an_old_one() {
 fn pages_survive_restarts_and_stop_travelling_once_every_log_has_selected_the_key() {
     let mut cooperative = Cooperative::new(&FOUNDING);
     let id = report_theft(&mut cooperative, THIEF);
-    cooperative.send_courier(SELLER);
+    cooperative.run_relay_contact(SELLER);
     cooperative.plug_in(DRIVER, SELLER, 0, usize::MAX);
     cooperative.phones[0].save_relay(cooperative.time).unwrap();
     cooperative.phones[0] = Phone::open(FOUNDING.region.clone(), Box::new(cooperative.phone_disks[0].clone())).unwrap();
@@ -601,7 +602,7 @@ fn every_selected_key_survives_in_the_secure_directory_alone() {
     let mut cooperative = Cooperative::new(&FOUNDING);
     for thief in [THIEF, SECOND_THIEF] {
         report_theft(&mut cooperative, thief);
-        cooperative.send_courier(REMOTE);
+        cooperative.run_relay_contact(REMOTE);
         cooperative.buy_energy(DRIVER, REMOTE, 1_000).unwrap();
     }
     cooperative.restore_office();
@@ -617,7 +618,7 @@ fn every_selected_key_survives_in_the_secure_directory_alone() {
 fn charger_offers_a_key_change_that_it_has_archived_and_the_office_has_lost() {
     let mut cooperative = Cooperative::new(&FOUNDING);
     let id = report_theft(&mut cooperative, THIEF);
-    cooperative.send_courier(REMOTE);
+    cooperative.run_relay_contact(REMOTE);
     cooperative.buy_energy(DRIVER, REMOTE, 1_000).unwrap();
     cooperative.time += 30 * DAY_S;
     let node = cooperative.machines[REMOTE].charger.get_node_mut();
@@ -628,7 +629,7 @@ fn charger_offers_a_key_change_that_it_has_archived_and_the_office_has_lost() {
     cooperative.machines[REMOTE].restart(0);
     cooperative.restore_office();
     cooperative.replace_courier();
-    cooperative.send_courier(REMOTE);
+    cooperative.run_relay_contact(REMOTE);
     cooperative.send_courier_to_office();
     assert_eq!(list_current_keys(&cooperative), [id]);
     assert_convergence(&mut cooperative);
@@ -640,12 +641,12 @@ fn charger_leaves_the_key_of_a_restored_office_for_one_that_also_excludes_the_th
     let mut cooperative = Cooperative::new(&FOUNDING);
     ChargerLifecycle::new(&mut cooperative.office).retire_charger(SECOND_THIEF, 0).unwrap();
     report_theft(&mut cooperative, THIEF);
-    cooperative.send_courier(REMOTE);
+    cooperative.run_relay_contact(REMOTE);
     cooperative.restore_office();
     cooperative.replace_courier();
     report_theft(&mut cooperative, SECOND_THIEF);
     for charger in [THIEF, SELLER, REMOTE, SELLER] {
-        cooperative.send_courier(charger);
+        cooperative.run_relay_contact(charger);
     }
     let receipt = cooperative.buy_energy(DRIVER, SELLER, 1_000).unwrap();
     assert!(!can_decrypt(&cooperative, THIEF, &receipt));
@@ -724,7 +725,7 @@ fn fork_at_a_key_selection_convicts_its_origin_with_and_without_the_key() {
     let mut cooperative = Cooperative::new(&FOUNDING);
     let copy = cooperative.machines[REMOTE].duplicate().unwrap();
     report_theft(&mut cooperative, THIEF);
-    cooperative.send_courier(REMOTE);
+    cooperative.run_relay_contact(REMOTE);
     let receipt = cooperative.buy_energy(DRIVER, REMOTE, 1_000).unwrap();
     gossip_everywhere(&mut cooperative);
     cooperative.machines[REMOTE] = copy;
@@ -741,7 +742,7 @@ fn fork_at_a_key_selection_convicts_its_origin_with_and_without_the_key() {
 fn credit_moves_from_a_stolen_charger_and_not_to_it() {
     let mut cooperative = Cooperative::new(&FOUNDING);
     report_theft(&mut cooperative, THIEF);
-    cooperative.send_courier(SELLER);
+    cooperative.run_relay_contact(SELLER);
     let orders = [(SELLER, THIEF, 1), (SELLER, REMOTE, 2), (THIEF, SELLER, 1)].map(|(source, destination, nonce)| {
         FOUNDING.sign_order(TransferOrder { driver: DRIVER, source, destination, limit_wh: 1_000, nonce })
     });

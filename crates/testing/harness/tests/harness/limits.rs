@@ -26,7 +26,7 @@ fn records_of_more_epochs_than_a_summary_lists_reach_every_charger() {
     assert!(expected.len() >= EPOCH_COUNT as usize);
     for _ in 0..60 {
         cooperative.send_courier_to_office();
-        assert!(cooperative.send_courier(ChargerId(1)).outcome.is_synced);
+        assert!(cooperative.run_relay_contact(ChargerId(1)).outcome.is_synced);
     }
     let held = cooperative.machines[1].get_node().get_replica().get_held_records();
     assert_eq!(held.len(), expected.len());
@@ -54,7 +54,7 @@ fn enroll_charger(office: &mut Office, key_index: u32) -> Result<ChargerId, Offi
 }
 
 #[test]
-fn enrolment_fails_once_no_charger_index_is_free() {
+fn enrollment_fails_once_no_charger_index_is_free() {
     for (format, index_count) in
         [(LedgerFormat::VERSION_3, MAX_FORMAT_3_CHARGER_COUNT), (LedgerFormat::VERSION_4, MAX_CHARGER_COUNT)]
     {
@@ -68,7 +68,7 @@ fn enrolment_fails_once_no_charger_index_is_free() {
 }
 
 #[test]
-fn enrolment_skips_the_index_of_the_reserve() {
+fn enrollment_skips_the_index_of_the_reserve() {
     let mut office = open_office(&Founding::without_members(describe_roster(RESERVE.to_index() - 1)));
     let chargers = [1, 2].map(|key_index| enroll_charger(&mut office, key_index).unwrap());
     assert_eq!(chargers, [8_191, 8_193].map(ChargerId));

@@ -8,7 +8,7 @@ use cowbridge_harness::{Branch, Cooperative, Founding, Machine, ScriptedPhone, U
 use cowbridge_ledger::LogState;
 use cowbridge_node::{ARCHIVE_FILE, Disks, JOURNAL_FILE, Node, SNAPSHOT_FILE, ScrubCursor, provision_identity};
 use cowbridge_office::Office;
-use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DriverId, Hash, SegmentWriter, Side, Statement};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DriverId, Hash, SegmentWriter, Statement, VotePhase};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message};
 use rand::seq::IndexedRandom;
@@ -190,8 +190,8 @@ impl Run {
                     _ = charger.close_session(session.sequence, session.paid_wh, time);
                 }
             }
-            VisitOther => _ = self.cooperative.send_courier(ChargerId(random.random_range(0..LATE.0))),
-            VisitLate => _ = self.cooperative.send_courier(LATE),
+            VisitOther => _ = self.cooperative.run_relay_contact(ChargerId(random.random_range(0..LATE.0))),
+            VisitLate => _ = self.cooperative.run_relay_contact(LATE),
         }
         let machine = &mut self.cooperative.machines[LATE];
         if machine.fault_plan.has_fired() {
@@ -219,24 +219,24 @@ impl Run {
         let Some(statement) = node.get_statements().get_statement(LATE, cowbridge_protocol::Scope::Primary) else {
             return;
         };
-        for side in Side::ALL {
-            let length = statement.get_length(BYZANTINE_NODE, side);
+        for phase in VotePhase::ALL {
+            let length = statement.get_length(BYZANTINE_NODE, phase);
             if length <= self.fork_length {
                 continue;
             }
             let is_backed = |branch: &Branch| {
                 let get_hash = |(log, hashes): (ChargerId, &Vec<Hash>)| {
-                    Some(hashes[statement.get_length(log, side).checked_sub(1)? as usize])
+                    Some(hashes[statement.get_length(log, phase).checked_sub(1)? as usize])
                 };
                 let honest_hashes = ChargerId::enumerate(&self.honest_hashes).filter_map(get_hash);
                 let claim = (length <= branch.get_length()).then(|| branch.get_claim(length));
                 let opening = Vec::from_iter(honest_hashes.chain(claim.map(|claim| claim.hash)));
-                claim.is_some() && statement.open_claim(BYZANTINE_NODE, side, &opening) == claim
+                claim.is_some() && statement.open_claim(BYZANTINE_NODE, phase, &opening) == claim
             };
             let index = self.branches.iter().position(is_backed).expect("a statement names one of the two branches");
-            match side {
-                Side::Echoed => _ = self.voted_branches.insert(index),
-                _ => assert_eq!(index, 0, "{side:?} the losing branch at length={length}"),
+            match phase {
+                VotePhase::Echoed => _ = self.voted_branches.insert(index),
+                _ => assert_eq!(index, 0, "{phase:?} the losing branch at length={length}"),
             }
         }
         assert!(self.voted_branches.len() < 2, "voted for both branches");
@@ -248,7 +248,7 @@ impl Run {
         scrub_archive(machine.get_node());
         for _ in 0..2 {
             for charger in (0..=LATE.0).map(ChargerId).cycle().take(24) {
-                assert!(self.cooperative.send_courier(charger).outcome.is_synced, "charger={charger}");
+                assert!(self.cooperative.run_relay_contact(charger).outcome.is_synced, "charger={charger}");
                 self.assert_safety();
             }
             let [expected, .., machine, _] = &mut self.cooperative.machines[..] else { unreachable!() };
@@ -290,9 +290,9 @@ fn any_order_of_deliveries_and_disk_faults_ends_on_the_winning_branch() {
     assert!((0..60).filter(is_covering).count() >= 10);
 }
 
-fn sign_claim(signer: ChargerId, counter: u32, side: Side, claim: Claim) -> Arc<Statement> {
+fn sign_claim(signer: ChargerId, counter: u32, phase: VotePhase, claim: Claim) -> Arc<Statement> {
     let mut claims = [[None; 2]; BYZANTINE_NODE.to_index() + 1];
-    claims[BYZANTINE_NODE][side as usize] = Some(claim);
+    claims[BYZANTINE_NODE][phase as usize] = Some(claim);
     let quorum_set = &QuorumSet::new_flat(3, ChargerId::range(0..4));
     let draft = UniformDraft { signer, counter, quorum_set, claims: &claims, singles: &[(BYZANTINE_NODE, false)] };
     FOUNDING.sign_statement(&draft)
@@ -311,14 +311,18 @@ fn double_vote_is_proved_from_archived_blocks() {
             node.receive_statement(statement.as_bytes(), 0).unwrap();
         }
         node.receive_segments(&HISTORY.branch.fork_at(640).encode()).unwrap();
-        node.receive_statement(sign_claim(DOUBLE_VOTER, 1, Side::Echoed, HISTORY.branch.get_claim(300)).as_bytes(), 0)
-            .unwrap();
+        node.receive_statement(
+            sign_claim(DOUBLE_VOTER, 1, VotePhase::Echoed, HISTORY.branch.get_claim(300)).as_bytes(),
+            0,
+        )
+        .unwrap();
         if is_archived {
             node.receive_records(sign_filler_records_from(&FOUNDING, 1_000), 0).unwrap();
         }
         node.commit(0).unwrap();
         assert_eq!(node.get_log_status(BYZANTINE_NODE).unwrap().archived > 300, is_archived);
-        node.receive_statement(sign_claim(DOUBLE_VOTER, 2, Side::Echoed, other.get_claim(150)).as_bytes(), 0).unwrap();
+        node.receive_statement(sign_claim(DOUBLE_VOTER, 2, VotePhase::Echoed, other.get_claim(150)).as_bytes(), 0)
+            .unwrap();
         node.commit(0).unwrap();
         node.receive_branches(&other.encode()).unwrap();
         node.commit(0).unwrap();
@@ -372,7 +376,7 @@ fn last_vote_is_not_understated_when_its_block_is_damaged() {
         let statement = node.get_statements().get_statement(LATE, cowbridge_protocol::Scope::Primary);
         Some(
             statement.filter(|statement| statement.has_stopped(BYZANTINE_NODE))?.find_single(BYZANTINE_NODE)?.claims
-                [Side::Echoed as usize],
+                [VotePhase::Echoed as usize],
         )
     };
     let last_votes = Vec::from_iter((0..2).filter_map(|_| commit_last_vote()));
@@ -385,7 +389,7 @@ fn finality_is_not_reported_when_the_guard_cannot_record_it() {
         let mut machine = archive_unaccepted_blocks(640);
         let node = machine.charger.get_node_mut();
         for signer in ChargerId::range(0..LATE.0) {
-            let statement = sign_claim(signer, 10_000, Side::Accepted, HISTORY.branch.get_claim(300));
+            let statement = sign_claim(signer, 10_000, VotePhase::Accepted, HISTORY.branch.get_claim(300));
             node.receive_statement(statement.as_bytes(), 0).unwrap();
         }
         // Only a large upload has its statements verified before the commit.
@@ -434,10 +438,10 @@ fn damaged_archive_does_not_make_a_backed_branch_look_dead() {
     let (node, mut other) = (machine.charger.get_node_mut(), HISTORY.branch.fork_at(305));
     other.append_filler(10, 1);
     let (accepted, voted) = (HISTORY.branch.get_claim(300), other.get_claim(315));
-    for (signer, side, claim) in
-        [(0, Side::Accepted, accepted), (1, Side::Accepted, accepted), (2, Side::Echoed, voted)]
+    for (signer, phase, claim) in
+        [(0, VotePhase::Accepted, accepted), (1, VotePhase::Accepted, accepted), (2, VotePhase::Echoed, voted)]
     {
-        node.receive_statement(sign_claim(ChargerId(signer), 10_000, side, claim).as_bytes(), 0).unwrap();
+        node.receive_statement(sign_claim(ChargerId(signer), 10_000, phase, claim).as_bytes(), 0).unwrap();
     }
     node.commit(0).unwrap();
     node.receive_branches(&other.encode()).unwrap();

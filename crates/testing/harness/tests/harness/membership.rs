@@ -16,7 +16,7 @@ fn late_charger_sells_at_once_and_catches_up() {
     let (id, record) = ChargerLifecycle::new(&mut cooperative.office)
         .enroll_charger(Founding::describe_charger(ChargerId(4)), cooperative.time)
         .unwrap();
-    let identity = Identity { enrolment: Some(record), ..cooperative.founding.derive_identity(id) };
+    let identity = Identity { enrollment: Some(record), ..cooperative.founding.derive_identity(id) };
     let quorum_set = cooperative.machines[0].policy.clone();
     cooperative.machines.push(Machine::provision(&cooperative.founding.network, &identity, quorum_set));
     let request = TopUpRequest {
@@ -92,7 +92,7 @@ fn blocked_and_unenrolled_phones_relay_but_buy_nothing() {
     let mut cooperative = Cooperative::default();
     AccountKeys::new(&mut cooperative.office).block_account(DriverId(0), 0).unwrap();
     cooperative.send_courier_to_office();
-    cooperative.send_courier(ChargerId(1));
+    cooperative.run_relay_contact(ChargerId(1));
     assert_eq!(cooperative.buy_energy(DriverId(0), ChargerId(1), 1_000), Err(Refusal::AccountBlocked));
     cooperative.phones[1] = cooperative.founding.create_phone(DriverId(99), &MemoryDisk::new());
     assert_eq!(cooperative.buy_energy(DriverId(1), ChargerId(1), 1_000), Err(Refusal::UnknownKey));

@@ -1,5 +1,5 @@
-//! Nothing that tampered charger 3 tells a wallet moves credit to it, or affects the wallet's dealings with others. Each
-//! driver starts with 50 kWh at each of 4 chargers.
+//! Nothing that tampered charger 3 tells a wallet moves credit to it, or affects the wallet's dealings with others.
+//! Each driver starts with 50 kWh at each of 4 chargers.
 
 use std::sync::LazyLock;
 
@@ -262,7 +262,7 @@ fn receipt_is_final_on_the_word_of_its_sole_validator() {
         let plans = ValidatorSets::new(&cooperative.office).draft_plans(&[("valley", &quorum_set)].into(), true);
         PlanPublisher::new(&mut cooperative.office).publish_plans(plans.unwrap(), 0).unwrap();
         cooperative.send_courier_to_office();
-        cooperative.send_courier(ChargerId(0));
+        cooperative.run_relay_contact(ChargerId(0));
         cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).unwrap();
         let (plug_in, phone) = (cooperative.plan_plug_in(0), &mut cooperative.phones[0]);
         let (mut charger, _) = ScriptedCharger::connect(cooperative.founding, witness, phone, plug_in).unwrap();

@@ -337,7 +337,7 @@ fn destroyed_validator_that_is_alone_in_its_valley_delays_its_retirement_for_a_w
 
 /// As in a cooperative of release 0.2.0, no log can wait for its first plan.
 #[test]
-fn enrolment_that_cannot_wait_is_refused_until_a_plan_replaces_destroyed_validators() {
+fn enrollment_that_cannot_wait_is_refused_until_a_plan_replaces_destroyed_validators() {
     let (mut cooperative, _) = create_small_set();
     run_days(&mut cooperative, 1, &[0, 1, 2, 3]);
     set_retiring_chargers(&mut cooperative, 2..4);
@@ -367,7 +367,7 @@ fn retirement_waits_until_the_new_validators_have_accepted_the_switches() {
     publish_plan(&mut cooperative, "valley", 3, &[4, 5, 6, 7]);
     cooperative.send_courier_to_office();
     for charger in ChargerId::range(4..8).chain(ChargerId::range(4..8)) {
-        cooperative.send_courier(charger);
+        cooperative.run_relay_contact(charger);
     }
     run_days(&mut cooperative, 1, &[0, 1, 2, 3]);
     assert_eq!(get_validators(&cooperative).unswitched, [""; 0]);

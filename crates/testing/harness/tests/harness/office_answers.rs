@@ -7,7 +7,7 @@ use cowbridge_office::{
 use cowbridge_phone::{PlanOutlook, PortableFile};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{
-    AccountRows, ChargerId, DriverId, GrantSlip, PublicKey, Record, RecordSummary, TopUpRequest, WalletUpdate,
+    AccountRows, ChargerId, DriverId, GrantNotification, PublicKey, Record, RecordSummary, TopUpRequest, WalletUpdate,
 };
 use cowbridge_storage::frames::{decode_frame, encode_frame};
 
@@ -15,7 +15,8 @@ const DRIVER: DriverId = DriverId(0);
 const AVOIDED: ChargerId = ChargerId(3);
 const HEADER: &[u8] = b"cowbridge answer 2\n";
 
-type UnsignedAnswer = (DriverId, PublicKey, Option<Record>, bool, Vec<GrantSlip>, AccountRows, Option<RecordSummary>);
+type UnsignedAnswer =
+    (DriverId, PublicKey, Option<Record>, bool, Vec<GrantNotification>, AccountRows, Option<RecordSummary>);
 
 fn issue_answer(cooperative: &mut Cooperative) -> WalletUpdate {
     let request =
@@ -187,7 +188,8 @@ fn unsigned_top_up_backs_an_advance_and_repays_a_debt_once() {
     assert_eq!(cooperative.buy_energy(DRIVER, AVOIDED, 140_000).unwrap().terms.paid_wh, 120_000);
 }
 
-/// Returns whether the wallet still avoids a retiring charger once `first_answer`, which precedes that, is applied again.
+/// Returns whether the wallet still avoids a retiring charger once `first_answer`, which precedes that, is applied
+/// again.
 fn is_avoided_after_replay(mut cooperative: Cooperative, first_answer: &WalletUpdate, revision: u64) -> bool {
     cooperative.phones[0].apply_update(first_answer).unwrap();
     Replacements::new(&mut cooperative.office).set_retiring_chargers(vec![AVOIDED]);

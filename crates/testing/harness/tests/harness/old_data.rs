@@ -41,9 +41,9 @@ fn create_visitor() -> Phone {
     phone
 }
 
-fn send_courier(cooperative: &mut Cooperative, route: &[ChargerId], round_count: usize) {
+fn run_relay_contact(cooperative: &mut Cooperative, route: &[ChargerId], round_count: usize) {
     for &charger in route.iter().cycle().take(round_count * route.len()) {
-        let exchange = cooperative.send_courier(charger);
+        let exchange = cooperative.run_relay_contact(charger);
         assert!(exchange.outcome.is_synced, "charger={charger}: {exchange:?}");
     }
 }
@@ -73,7 +73,7 @@ fn overflow_cache(cooperative: &mut Cooperative, cache_count: usize, chargers: &
         cooperative.time += DAY_S;
         (0..grant_count / BATCH_COUNT).for_each(|_| _ = sign_grant(cooperative, DriverId(2), IDLE, 100));
         (0..2).for_each(|_| cooperative.send_courier_to_office());
-        send_courier(cooperative, chargers, 2);
+        run_relay_contact(cooperative, chargers, 2);
     }
 }
 
@@ -137,7 +137,7 @@ fn sale_that_cites_an_evicted_grant_becomes_final_after_a_closed_road() {
     overflow_cache(&mut cooperative, 2, &VALIDATORS[..2]);
     evict_record(&mut cooperative, grant, &VALIDATORS[..2]);
     spend_grant(&mut cooperative, DriverId(0), ChargerId(0));
-    send_courier(&mut cooperative, &VALIDATORS, 30);
+    run_relay_contact(&mut cooperative, &VALIDATORS, 30);
     assert_caught_up(&cooperative, &VALIDATORS);
 }
 
@@ -149,7 +149,7 @@ fn phone_that_overflows_at_the_office_delivers_every_record() {
     (0..grant_count).for_each(|_| _ = sign_grant(&mut cooperative, DriverId(2), IDLE, 100));
     (0..30).for_each(|_| cooperative.send_courier_to_office());
     for _ in 0..30 {
-        send_courier(&mut cooperative, &VALIDATORS, 1);
+        run_relay_contact(&mut cooperative, &VALIDATORS, 1);
         cooperative.send_courier_to_office();
     }
     let expected = cooperative.office.get_node().get_replica().get_held_records();
@@ -163,7 +163,7 @@ fn create_old_citation() -> Cooperative {
     let mut cooperative = create_cooperative();
     let grant = sign_grant(&mut cooperative, DriverId(0), ChargerId(0), 9_000);
     cooperative.send_courier_to_office();
-    send_courier(&mut cooperative, &VALIDATORS, 1);
+    run_relay_contact(&mut cooperative, &VALIDATORS, 1);
     spend_grant(&mut cooperative, DriverId(0), ChargerId(0));
     overflow_cache(&mut cooperative, 3, &VALIDATORS);
     evict_record(&mut cooperative, grant, &VALIDATORS);
@@ -175,7 +175,7 @@ fn create_old_citation() -> Cooperative {
 fn commuter_brings_evicted_records_to_an_emptied_validator() {
     let mut cooperative = create_old_citation();
     cooperative.machines[0].replace_data_disk(MemoryDisk::new());
-    send_courier(&mut cooperative, &VALIDATORS, 30);
+    run_relay_contact(&mut cooperative, &VALIDATORS, 30);
     assert_caught_up(&cooperative, &VALIDATORS);
 }
 
@@ -189,7 +189,7 @@ fn damaged_record_that_phones_have_evicted_is_fetched_again() {
     machine.restart(0);
     machine.charger.get_node_mut().scrub_whole_archive();
     assert_ne!(machine.get_node().get_replica().get_held_records(), &expected);
-    send_courier(&mut cooperative, &VALIDATORS, 2);
+    run_relay_contact(&mut cooperative, &VALIDATORS, 2);
     assert_eq!(cooperative.machines[1].get_node().get_replica().get_held_records(), &expected);
 }
 
@@ -200,10 +200,10 @@ fn new_phones_that_make_two_stops_bring_old_records_and_an_idle_log() {
     cooperative.machines[0].replace_data_disk(MemoryDisk::new());
     for index in 0..60 {
         cooperative.courier = create_visitor();
-        send_courier(&mut cooperative, &[VALIDATORS[1 + index % 3], ChargerId(0)], 1);
+        run_relay_contact(&mut cooperative, &[VALIDATORS[1 + index % 3], ChargerId(0)], 1);
         // Statements are not stored, so the validators have to learn again that they are requested.
         cooperative.courier = create_visitor();
-        send_courier(&mut cooperative, &VALIDATORS[1..], 1);
+        run_relay_contact(&mut cooperative, &VALIDATORS[1..], 1);
     }
     assert_caught_up(&cooperative, &VALIDATORS);
 }
@@ -217,7 +217,7 @@ fn create_full_phones(phone_count: usize, sign_records: impl Fn(&mut Cooperative
         for phone in &mut phones {
             std::mem::swap(phone, &mut cooperative.courier);
             (0..3).for_each(|_| cooperative.send_courier_to_office());
-            send_courier(cooperative, &VALIDATORS, 2);
+            run_relay_contact(cooperative, &VALIDATORS, 2);
             std::mem::swap(phone, &mut cooperative.courier);
         }
     };
@@ -240,9 +240,9 @@ fn quiet_charger_applies_the_ledger_although_each_visitor_comes_once() {
     let (mut cooperative, phones) = create_full_phones(8, |_| {});
     for phone in phones {
         (cooperative.courier, cooperative.time) = (phone, cooperative.time + DAY_S);
-        send_courier(&mut cooperative, &VALIDATORS, 2);
-        send_courier(&mut cooperative, &[QUIET], 1);
-        send_courier(&mut cooperative, &VALIDATORS, 1);
+        run_relay_contact(&mut cooperative, &VALIDATORS, 2);
+        run_relay_contact(&mut cooperative, &[QUIET], 1);
+        run_relay_contact(&mut cooperative, &VALIDATORS, 1);
     }
     assert_caught_up(&cooperative, &ALL);
 }
@@ -252,10 +252,10 @@ fn each_first_time_visitor_fills_half_a_window_with_old_records() {
     let (mut cooperative, phones) = create_full_phones(4, |_| {});
     for (index, phone) in phones.into_iter().take(3).enumerate() {
         (cooperative.courier, cooperative.time) = (phone, cooperative.time + DAY_S);
-        send_courier(&mut cooperative, &VALIDATORS, 2);
-        let exchange = cooperative.send_courier(QUIET);
+        run_relay_contact(&mut cooperative, &VALIDATORS, 2);
+        let exchange = cooperative.run_relay_contact(QUIET);
         assert!(exchange.byte_count > WINDOW_BYTES as usize / 2, "index={index}: {exchange:?}");
-        send_courier(&mut cooperative, &VALIDATORS, 1);
+        run_relay_contact(&mut cooperative, &VALIDATORS, 1);
     }
 }
 
@@ -267,14 +267,14 @@ fn first_visitor_brings_a_plan_that_later_urgent_records_have_displaced() {
         let plans = ValidatorSets::new(&cooperative.office).draft_plans(&[("valley", &set)].into(), true).unwrap();
         PlanPublisher::new(&mut cooperative.office).publish_plans(plans, cooperative.time).unwrap();
         cooperative.send_courier_to_office();
-        send_courier(cooperative, &VALIDATORS, 2);
+        run_relay_contact(cooperative, &VALIDATORS, 2);
         for index in 0..CacheLimits::from_window(WINDOW_BYTES).urgent_record_bytes as u32 / 256 {
             let key = cowbridge_harness::derive_key("replacement", index).get_public_key();
             AccountKeys::new(&mut cooperative.office).replace_key(DriverId(1), key, cooperative.time).unwrap();
         }
     });
     cooperative.courier = phones.remove(0);
-    send_courier(&mut cooperative, &[QUIET], 1);
+    run_relay_contact(&mut cooperative, &[QUIET], 1);
     let [expected, status] = [ChargerId(0), QUIET].map(|id| cooperative.machines[id].get_node().get_status());
     assert!(expected.final_entry_count > 0);
     assert_eq!(status.final_entry_count, expected.final_entry_count, "{status:?}");
@@ -286,7 +286,7 @@ fn commuter_brings_an_idle_log_that_exceeds_its_cache() {
     let log_bytes = finalize_idle_log(&mut cooperative, 4_000);
     cooperative.courier.set_cache_limits(CacheLimits { segment_bytes: log_bytes / 2, ..CacheLimits::default() });
     cooperative.machines[0].replace_data_disk(MemoryDisk::new());
-    send_courier(&mut cooperative, &VALIDATORS, 60);
+    run_relay_contact(&mut cooperative, &VALIDATORS, 60);
     assert_caught_up(&cooperative, &VALIDATORS);
 }
 
@@ -294,7 +294,7 @@ fn commuter_brings_an_idle_log_that_exceeds_its_cache() {
 fn charger_reports_the_record_and_the_entries_that_it_lacks() {
     let mut cooperative = create_old_citation();
     finalize_idle_log(&mut cooperative, 3_000);
-    send_courier(&mut cooperative, &VALIDATORS, 2);
+    run_relay_contact(&mut cooperative, &VALIDATORS, 2);
     let source = cooperative.machines[0].get_node();
     let segments = [ChargerId(0), IDLE].map(|log| source.get_replica().read_segments(log, 0, u32::MAX));
     let segments = Vec::from_iter(segments.into_iter().flatten().map(|segment| segment.into_owned()));
@@ -322,20 +322,20 @@ fn charger_reports_the_record_and_the_entries_that_it_lacks() {
 fn enroll_charger(cooperative: &mut Cooperative) -> ChargerId {
     let info = Founding::describe_charger(ChargerId::from_index(cooperative.machines.len()));
     let (id, record) = ChargerLifecycle::new(&mut cooperative.office).enroll_charger(info, cooperative.time).unwrap();
-    let identity = Identity { enrolment: Some(record), ..FOUNDING.derive_identity(id) };
+    let identity = Identity { enrollment: Some(record), ..FOUNDING.derive_identity(id) };
     let policy = cooperative.machines[0].policy.clone();
     cooperative.machines.push(Machine::provision(&FOUNDING.network, &identity, policy));
     id
 }
 
 #[test]
-fn phone_learns_an_old_enrolment_at_its_first_contact() {
+fn phone_learns_an_old_enrollment_at_its_first_contact() {
     let mut cooperative = create_cooperative();
     let id = enroll_charger(&mut cooperative);
     overflow_cache(&mut cooperative, 4, &VALIDATORS);
     for _ in 0..8 {
         cooperative.courier = create_visitor();
-        send_courier(&mut cooperative, &[ChargerId(0)], 1);
+        run_relay_contact(&mut cooperative, &[ChargerId(0)], 1);
         assert!(cooperative.courier.get_directory().get_charger(id).is_some());
     }
 }
@@ -353,7 +353,7 @@ fn random_holes_and_random_visitors_end_in_equal_ledgers() {
             sign_grant(&mut cooperative, driver, reachable[0], 9_000);
             overflow_cache(&mut cooperative, 1, reachable);
             spend_grant(&mut cooperative, driver, reachable[0]);
-            send_courier(&mut cooperative, reachable, 2);
+            run_relay_contact(&mut cooperative, reachable, 2);
         }
         // The office keeps every record, and one validator the idle log.
         for &charger in ALL[1..].choose_multiple(&mut rng, 2) {
@@ -380,7 +380,7 @@ fn random_holes_and_random_visitors_end_in_equal_ledgers() {
                 cooperative.send_courier_to_office();
             }
             chargers.shuffle(&mut rng);
-            send_courier(&mut cooperative, &chargers[..rng.random_range(1..=3)], 1);
+            run_relay_contact(&mut cooperative, &chargers[..rng.random_range(1..=3)], 1);
         }
         assert_caught_up(&cooperative, &ALL);
     });

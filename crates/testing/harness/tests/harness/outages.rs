@@ -252,11 +252,11 @@ fn station_that_is_offline_during_single_visits_causes_no_outage() {
     for lacks_connector in [true, false, true] {
         cooperative.time += DAY_S;
         cooperative.machines[PASS].charger.set_connector_outage(lacks_connector);
-        cooperative.send_courier(PASS);
+        cooperative.run_relay_contact(PASS);
         run_office(&mut cooperative, &OTHERS);
         assert_eq!(list_causes(&cooperative), []);
     }
-    cooperative.send_courier(PASS);
+    cooperative.run_relay_contact(PASS);
     run_office(&mut cooperative, &OTHERS);
     assert_eq!(list_causes(&cooperative), [(PASS, OutageCause::NoConnector)]);
 }
@@ -275,7 +275,7 @@ fn online_driver_keeps_the_credit_at_a_charger_that_has_missed_its_recalls() {
     cooperative.time = WINTER.end - 4 * DAY_S;
     run_office(&mut cooperative, &OTHERS);
     cooperative.time = WINTER.end;
-    cooperative.send_courier(PASS);
+    cooperative.run_relay_contact(PASS);
     assert_eq!(cooperative.buy_energy(DriverId(1), PASS, 1_000).unwrap().terms.paid_wh, 1_000);
     run_office(&mut cooperative, &list_all_chargers());
     assert_eq!(locate_credit(&cooperative)[0], i64::from(OPENING_WH));

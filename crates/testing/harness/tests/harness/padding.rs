@@ -40,7 +40,7 @@ fn large_accusation_is_sent_to_a_phone_once() {
     cooperative.gossip_among(&[0, 1, 2, 3].map(ChargerId));
     for _ in 0..3 {
         cooperative.time += 200 * 86_400;
-        let byte_count = cooperative.send_courier(ChargerId(0)).byte_count;
+        let byte_count = cooperative.run_relay_contact(ChargerId(0)).byte_count;
         assert!(byte_count < 2_000, "byte_count={byte_count}");
     }
 }
@@ -90,7 +90,7 @@ fn padded_statements_take_a_bounded_share_of_a_window() {
                 singles,
             });
             upload_message(&mut cooperative, Message::Statement(statement.as_bytes().to_vec()));
-            let byte_counts = [0, 1].map(ChargerId).map(|charger| cooperative.send_courier(charger).byte_count);
+            let byte_counts = [0, 1].map(ChargerId).map(|charger| cooperative.run_relay_contact(charger).byte_count);
             assert!(
                 byte_counts.iter().all(|&byte_count| byte_count < DEFAULT_WINDOW_BYTES as usize / 64),
                 "signer={signer}: {byte_counts:?}"
@@ -163,7 +163,7 @@ fn statements_with_incompressible_lengths_take_a_bounded_share_of_a_window() {
         cache.insert(&FOUNDING.sign_statement(&UniformDraft { signer, counter: 1, quorum_set, claims, singles: &[] }));
     }
     let (window_bytes, mut encoder) = (DEFAULT_WINDOW_BYTES as usize, StatementEncoder::default());
-    let flight = cache.plan_flight(&positions, &Salt::default(), window_bytes);
+    let flight = cache.select_statement_batch(&positions, &Salt::default(), window_bytes);
     let byte_count: usize =
         flight.iter().map(|(_, statement)| encoder.encode_statement(statement).unwrap().len()).sum();
     assert!(byte_count < window_bytes / 50, "byte_count={byte_count}");

@@ -79,7 +79,7 @@ fn each_side_of_a_partition_decides_only_its_own_term() {
         let mut cooperative = create_cooperative();
         cooperative.buy_energy(DriverId(0), ORIGIN, 1_000).unwrap();
         publish_plan(&mut cooperative, &["valley-1"]);
-        (0..2).for_each(|_| _ = cooperative.send_courier(ORIGIN));
+        (0..2).for_each(|_| _ = cooperative.run_relay_contact(ORIGIN));
         cooperative.buy_energy(DriverId(0), ORIGIN, 2_000).unwrap();
         gossip(&mut cooperative, &[&first_side, &[ORIGIN]]);
         assert_eq!(list_final_amounts(&cooperative, first_side[0], ORIGIN), expected_amounts);
@@ -96,7 +96,7 @@ fn new_validators_drop_a_branch_whose_switch_entry_lost_a_fork() {
     cooperative.machines[ORIGIN] = twin;
     cooperative.replace_courier();
     publish_plan(&mut cooperative, &["valley-1"]);
-    (0..2).for_each(|_| _ = cooperative.send_courier(ORIGIN));
+    (0..2).for_each(|_| _ = cooperative.run_relay_contact(ORIGIN));
     cooperative.buy_energy(DriverId(1), ORIGIN, 2_000).unwrap();
     gossip(&mut cooperative, &[&NEW, &[ORIGIN]]);
     gossip(&mut cooperative, &[&OLD, &NEW]);
@@ -155,7 +155,7 @@ fn charger_joins_after_the_founding_validators_are_gone() {
         let info = ChargerInfo { valley: valley.into(), ..Founding::describe_charger(ChargerId(9)) };
         let (id, record) =
             ChargerLifecycle::new(&mut cooperative.office).enroll_charger(info, cooperative.time).unwrap();
-        let identity = Identity { enrolment: Some(record), ..cooperative.founding.derive_identity(id) };
+        let identity = Identity { enrollment: Some(record), ..cooperative.founding.derive_identity(id) };
         cooperative.machines.push(Machine::provision(
             &cooperative.founding.network,
             &identity,

@@ -280,7 +280,7 @@ fn branch_that_the_old_validators_finalized_is_ratified_against_the_followed_one
         }
         for round in 0..16 {
             for charger in [OLD, NEW].concat() {
-                cooperative.send_courier(charger);
+                cooperative.run_relay_contact(charger);
                 if restarts && round < 8 && round % 2 == 1 {
                     cooperative.machines[charger].restart(0);
                 }

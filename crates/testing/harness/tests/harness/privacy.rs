@@ -28,7 +28,7 @@ fn relay_cache_holds_ciphertext_and_no_plaintext() {
     cooperative.phones[0].apply_update(&cooperative.office.top_up(&request, "a", 0).unwrap()).unwrap();
     [0, 1, 2, 1].iter().for_each(|&driver| _ = cooperative.buy_energy(DriverId(driver), ChargerId(0), 4_321).unwrap());
     cooperative.courier = cooperative.founding.create_phone(DriverId(99), &disk);
-    cooperative.send_courier(ChargerId(0));
+    cooperative.run_relay_contact(ChargerId(0));
     cooperative.courier.save_relay(cooperative.time).unwrap();
     let carried = Vec::from_iter(disk.list_files().iter().flat_map(|file| disk.read(file).unwrap()));
     let carried = HashSet::<&[u8]>::from_iter(carried.windows(WINDOW_BYTES));

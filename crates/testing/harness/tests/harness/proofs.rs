@@ -6,8 +6,8 @@ use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, Founding, UniformDraft, derive_key};
 use cowbridge_ledger::Citations;
 use cowbridge_protocol::{
-    Accusation, Attestation, ChargerId, Claim, DriverId, Path, Proof, Receipt, ReceiptTerms, SegmentWriter, Side,
-    Statement,
+    Accusation, Attestation, ChargerId, Claim, DriverId, Path, Proof, Receipt, ReceiptTerms, SegmentWriter, Statement,
+    VotePhase,
 };
 
 /// Returns two branches of `log` that share 3 of their 6 entries.
@@ -34,8 +34,8 @@ fn sign_receipt(branch: &Branch, length: u32, driver: DriverId, paid_wh: u32) ->
     Receipt::sign(Founding::get_default().get_network(), &derive_key("charger", charger.0), terms)
 }
 
-fn attest(statement: &Statement, log: ChargerId, side: Side, opened: Claim) -> Attestation {
-    Attestation::Statement { statement: statement.as_bytes().to_vec(), log, side, opening: vec![opened.hash] }
+fn attest(statement: &Statement, log: ChargerId, phase: VotePhase, opened: Claim) -> Attestation {
+    Attestation::Statement { statement: statement.as_bytes().to_vec(), log, phase, opening: vec![opened.hash] }
 }
 
 #[test]
@@ -58,7 +58,8 @@ fn no_combination_of_honest_signatures_verifies_as_a_proof() {
         attestations.push(Attestation::Head(forged));
     }
     for (statement, log) in statements.iter().zip([3, 3, 3, 0].map(ChargerId)) {
-        attestations.extend(Side::ALL.map(|side| claims.map(|claim| attest(statement, log, side, claim))).concat());
+        attestations
+            .extend(VotePhase::ALL.map(|phase| claims.map(|claim| attest(statement, log, phase, claim))).concat());
     }
     let directory = Founding::get_default().get_directory();
     // A proof verifies only if both of its attestations do.
@@ -98,7 +99,7 @@ fn conflicting_heads_receipts_and_statements_convict_their_signer() {
         votes.map(|(claim, is_single)| (sign_statement(1, ChargerId(3), [Some(claim), None], is_single), claim));
     let reused = Proof::ReusedCounter(shorter.0.as_bytes().to_vec(), longer.0.as_bytes().to_vec());
     let [shorter, longer] =
-        [shorter, longer].map(|(statement, claim)| attest(&statement, ChargerId(3), Side::Echoed, claim).into());
+        [shorter, longer].map(|(statement, claim)| attest(&statement, ChargerId(3), VotePhase::Echoed, claim).into());
     let double_vote = Proof::Conflict { shorter, longer, path: Path::from_segment(second.get_tip_at(6), 4).unwrap() };
     assert_eq!([reused, double_vote].map(|proof| proof.verify(directory)), [Ok(ChargerId(0)), Ok(ChargerId(0))]);
 }

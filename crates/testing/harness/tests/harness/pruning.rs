@@ -320,7 +320,7 @@ fn office_that_lacks_what_its_watermark_names_says_so_until_it_has_it() {
 
     // The validators have pruned no entry.
     for _ in 0..8 {
-        cooperative.send_courier(SELLER);
+        cooperative.run_relay_contact(SELLER);
         cooperative.send_courier_to_office();
     }
     assert_eq!(cooperative.office.find_watermark_alarm(), None);

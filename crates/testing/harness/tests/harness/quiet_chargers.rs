@@ -96,7 +96,8 @@ fn read_summary(cooperative: &mut Cooperative, charger: ChargerId) -> Summary {
     Summary::decode(*wire.clone(), None).unwrap()
 }
 
-/// Calls `inspect` after the first visit of `QUIET`, for windows from less than one valley to all. Each has another salt.
+/// Calls `inspect` after the first visit of `QUIET`, for windows from less than one valley to all. Each has another
+/// salt.
 fn sweep_first_windows(mut inspect: impl FnMut(&mut Cooperative, u32)) {
     let mut cooperative = create_backlog(0);
     let unvisited = cooperative.machines[QUIET].duplicate().unwrap();
@@ -229,8 +230,8 @@ fn shortfall_is_transient_at_a_busy_charger_and_omits_closed_logs() {
         script_upload(&mut cooperative, QUIET, &summary, 4_000);
         let upload = script_upload(&mut cooperative, SELLERS[0], &complete, DEFAULT_WINDOW_BYTES);
         let is_transient = upload.iter().find_map(|message| match message {
-            Message::Shortfall(_) => Some(false),
-            Message::TransientShortfall(_) => Some(true),
+            Message::MissingDataReport(_) => Some(false),
+            Message::TransientMissingDataReport(_) => Some(true),
             _ => None,
         });
         assert_eq!(is_transient, expected, "is_busy={is_busy}, is_closed={is_closed}");
@@ -281,7 +282,7 @@ fn backlog_is_reported_only_at_a_purchase() {
     let (length, backlog_entry_count) = read_log(&cooperative);
     assert!(backlog_entry_count > 1_500, "backlog_entry_count={backlog_entry_count}");
 
-    cooperative.send_courier(SELLERS[0]);
+    cooperative.run_relay_contact(SELLERS[0]);
     (0..3).for_each(|_| visit_quiet_charger(&mut cooperative, DEFAULT_WINDOW_BYTES));
     assert_eq!(list_final_sellers(&cooperative), SELLERS);
     assert_eq!(read_log(&cooperative), (length, backlog_entry_count));

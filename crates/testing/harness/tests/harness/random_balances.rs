@@ -54,7 +54,7 @@ pub fn run_step(cooperative: &mut Cooperative, backups: &mut [Vec<u8>], step: u3
             backups[index] = cooperative.phones[index].back_up_wallet();
         }
         _ => {
-            ChargerId::range(0..charger_count).for_each(|charger| _ = cooperative.send_courier(charger));
+            ChargerId::range(0..charger_count).for_each(|charger| _ = cooperative.run_relay_contact(charger));
             cooperative.send_courier_to_office();
             Settlements::new(&mut cooperative.office).settle_advances(time).unwrap();
         }

@@ -212,7 +212,7 @@ fn run_seed(seed: u64, changes_states: bool) -> bool {
     let get_length = if changes_states { Replica::get_processed_length } else { Replica::get_applied_length };
     assert_eq!(SOURCES.map(|log| get_length(node.get_replica(), log)), run.final_lengths, "seed={seed}");
     assert!(
-        node.get_own_state().is_ok() && ChargerId::range(0..LARGE_LOG.log.0).all(|log| node.is_in_good_standing(log)),
+        node.get_own_state().is_ok() && ChargerId::range(0..LARGE_LOG.log.0).all(|log| node.is_active(log)),
         "seed={seed}"
     );
     run.has_unapplied_archive

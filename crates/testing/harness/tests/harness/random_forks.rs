@@ -10,7 +10,7 @@ use cowbridge_harness::{Branch, Cooperative, DRIVER_COUNT, Founding, OPENING_WH,
 use cowbridge_node::Node;
 use cowbridge_office::{ChargerLifecycle, PlanPublisher, Replacements, ValidatorSets};
 use cowbridge_protocol::{
-    ChargerId, DriverId, Hash, LogClaims, Operation, Scope, SectionDraft, Side, Statement, StatementDraft,
+    ChargerId, DriverId, Hash, LogClaims, Operation, Scope, SectionDraft, Statement, StatementDraft, VotePhase,
 };
 use cowbridge_storage::MemoryDisk;
 use rand::seq::IndexedRandom;
@@ -94,8 +94,9 @@ impl Run {
     }
 
     fn deliver_byzantine_statement(&mut self, charger: ChargerId, claim_share: f64) {
-        let claims = Side::ALL.map(|side| {
-            let (prefix, share) = (self.choose_prefix(), claim_share / if side == Side::Accepted { 3.0 } else { 1.0 });
+        let claims = VotePhase::ALL.map(|phase| {
+            let (prefix, share) =
+                (self.choose_prefix(), claim_share / if phase == VotePhase::Accepted { 3.0 } else { 1.0 });
             self.random.random_bool(share).then(|| prefix.get_claim(prefix.get_length()))
         });
         let [is_stopped, is_sealed, is_single] = [(); 3].map(|()| self.random.random_bool(0.7));
@@ -133,7 +134,7 @@ impl Run {
                 self.replace_credit();
             }
             46..48 => self.cooperative.replace_courier(),
-            choice if choice < 52 + seed % 5 * 8 => _ = self.cooperative.send_courier(charger),
+            choice if choice < 52 + seed % 5 * 8 => _ = self.cooperative.run_relay_contact(charger),
             _ => {
                 for signer in HONEST {
                     let statement =
@@ -164,7 +165,7 @@ impl Run {
         for (machine, status) in machines.iter().zip(&statuses) {
             assert_eq!(status.finalized as usize, self.final_hashes.len(), "{case}");
             assert_eq!(machine.list_final_payments(HONEST_ORIGIN).len(), 2, "{case}");
-            assert!(HONEST.iter().all(|&charger| machine.get_node().is_in_good_standing(charger)), "{case}");
+            assert!(HONEST.iter().all(|&charger| machine.get_node().is_active(charger)), "{case}");
         }
         let mut used_wh = self.replaced_wh;
         for (_, driver, amount_wh) in machines[0].list_final_payments(FORKING_ORIGIN) {

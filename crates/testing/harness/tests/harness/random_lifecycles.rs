@@ -1,5 +1,5 @@
-//! Destroyed chargers, retirements, closed roads, idle weeks, restarts and restores that overlap, under the office's own
-//! planning and key changes.
+//! Destroyed chargers, retirements, closed roads, idle weeks, restarts and restores that overlap, under the office's
+//! own planning and key changes.
 //!
 //! A charger is destroyed only while the office shows slack, and switched off only once the office does not need it. So
 //! every other log must become final, and all stranded credit must be replaced.
@@ -59,7 +59,7 @@ impl Lifecycle {
             self.sale_counts[charger] += usize::from(cooperative.buy_energy(DriverId(0), charger, 10).is_ok());
         }
         for _ in 0..3 {
-            chargers.iter().for_each(|&charger| _ = cooperative.send_courier(charger));
+            chargers.iter().for_each(|&charger| _ = cooperative.run_relay_contact(charger));
             cooperative.send_courier_to_office();
         }
         self.run_duties();
@@ -97,7 +97,7 @@ impl Lifecycle {
         cooperative.office.lease_epoch_from(lease);
         RecordRecovery::new(&mut cooperative.office).restore_records(records.into_iter(), cooperative.time).unwrap();
         for _ in 0..3 {
-            (&self.running - &self.cut_off).into_iter().for_each(|charger| _ = cooperative.send_courier(charger));
+            (&self.running - &self.cut_off).into_iter().for_each(|charger| _ = cooperative.run_relay_contact(charger));
             cooperative.send_courier_to_office();
         }
         self.load_notices();

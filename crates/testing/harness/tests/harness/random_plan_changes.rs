@@ -80,7 +80,7 @@ fn run_seed(seed: u64) -> Result<usize, String> {
                     cooperative.machines[charger].close_sessions(cooperative.time);
                 }
             }
-            _ => _ = cooperative.send_courier(charger),
+            _ => _ = cooperative.run_relay_contact(charger),
         }
         cooperative.time += 1_800;
         let replica = cooperative.machines[charger].get_node().get_replica();
@@ -109,7 +109,7 @@ fn run_seed(seed: u64) -> Result<usize, String> {
             let expected_length =
                 if log == TAMPERED { reference.get_final_length(log) } else { reference.get_held_length(log) };
             let status = node.get_log_status(log).unwrap();
-            if status.finalized != expected_length || (log != TAMPERED && !node.is_in_good_standing(log)) {
+            if status.finalized != expected_length || (log != TAMPERED && !node.is_active(log)) {
                 return Err(format!(
                     "seed={seed}, charger={id}, log={log}, expected_length={expected_length}: {status:?}"
                 ));

@@ -1,4 +1,5 @@
-//! Random sales, snapshots, backups, prunings and losses of data directories. `COWBRIDGE_SWARM_SEEDS=17..18` replays seed 17.
+//! Random sales, snapshots, backups, prunings and losses of data directories. `COWBRIDGE_SWARM_SEEDS=17..18` replays
+//! seed 17.
 
 use cowbridge_harness::Cooperative;
 use cowbridge_node::{SNAPSHOT_INTERVAL_ROUNDS, ValleyState};
@@ -36,7 +37,7 @@ fn run_random_step(cooperative: &mut Cooperative, receipts: &mut Vec<Receipt>, r
                 receipts.extend(cooperative.buy_energy(DriverId(index % 2), seller, 100));
             }
         }
-        2 => (0..5).for_each(|_| _ = cooperative.send_courier(*CHARGERS.choose(rng).unwrap())),
+        2 => (0..5).for_each(|_| _ = cooperative.run_relay_contact(*CHARGERS.choose(rng).unwrap())),
         3 => restart_machine(&mut cooperative.machines[charger], rng.random()),
         4 => {
             pass_rounds(cooperative, 2);

@@ -39,7 +39,7 @@ impl Rollout {
         for &charger in chargers {
             self.sale_counts[charger] += usize::from(cooperative.buy_energy(DriverId(0), charger, 10).is_ok());
         }
-        chargers.iter().chain(chargers).for_each(|&charger| _ = cooperative.send_courier(charger));
+        chargers.iter().chain(chargers).for_each(|&charger| _ = cooperative.run_relay_contact(charger));
         cooperative.send_courier_to_office();
         cooperative.office.run_duty(LedgerDuty::Validators, cooperative.time).unwrap();
         plan_validators(cooperative);
@@ -90,7 +90,7 @@ impl Rollout {
             }
             13..17 => self.destroy_charger(charger),
             17..20 => {
-                self.cooperative.send_courier(charger);
+                self.cooperative.run_relay_contact(charger);
                 self.cooperative.send_courier_to_office();
                 // Only the driver's phone has the entries that the charger echoes last.
                 let seller = *self.running.choose(&mut self.random).unwrap();
@@ -119,7 +119,8 @@ fn run_seed(seed: u64) {
     let mut rollout = Rollout { cooperative, random, unissued, running: Vec::new(), sale_counts: [0; _] };
     (0..EVENT_COUNT).for_each(|_| rollout.run_event());
     let running = rollout.running.clone();
-    // In a set of 2 of 3, a lost disk and a destroyed charger can leave this phone with the only copy of an accepted entry.
+    // In a set of 2 of 3, a lost disk and a destroyed charger can leave this phone with the only copy of an accepted
+    // entry.
     running.iter().for_each(|&charger| _ = rollout.cooperative.plug_in(DriverId(1), charger, 0, usize::MAX));
     (0..FINAL_DAY_COUNT).for_each(|_| rollout.run_day(&running));
     (0..2).for_each(|_| rollout.cooperative.gossip_among(&running));

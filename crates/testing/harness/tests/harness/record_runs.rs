@@ -136,9 +136,9 @@ fn phone_evicts_records_beyond_its_limit_between_contacts() {
         let record = Record::sign(content.link_to(previous.as_ref(), network), network, &derive_key("office", 0));
         previous = Some(record.value.clone());
         cooperative.machines[0].charger.get_node_mut().receive_record(record.into(), cooperative.time).unwrap();
-        cooperative.send_courier(ChargerId(0));
+        cooperative.run_relay_contact(ChargerId(0));
     }
-    (0..20).for_each(|_| _ = cooperative.send_courier(ChargerId(1)));
+    (0..20).for_each(|_| _ = cooperative.run_relay_contact(ChargerId(1)));
     let cached = build_set((0..200).filter(|&number| cooperative.courier.has_cached_record(number)));
     assert!((166 - 63..=166).contains(&cached.iter().cloned().flatten().count()), "cached={cached:?}");
     assert_eq!(cached.gaps(&(128..200)).next(), None);

@@ -12,7 +12,7 @@ use cowbridge_storage::MemoryDisk;
 fn gossip_for_two_weeks(cooperative: &mut Cooperative, chargers: &[ChargerId]) {
     for _ in 0..14 {
         for &charger in chargers.iter().cycle().take(6 * chargers.len()) {
-            cooperative.send_courier(charger);
+            cooperative.run_relay_contact(charger);
         }
         cooperative.time += 86_400;
     }
@@ -124,7 +124,7 @@ fn charger_sells_again_after_every_other_copy_of_a_cited_record_is_lost() {
         }
         if !is_signed {
             cooperative.send_courier_to_office();
-            cooperative.send_courier(ChargerId(0));
+            cooperative.run_relay_contact(ChargerId(0));
         }
         let paid_wh = OPENING_WH + 4_000;
         assert_eq!(cooperative.buy_energy(DriverId(0), ChargerId(0), paid_wh).unwrap().terms.paid_wh, paid_wh);

@@ -123,7 +123,7 @@ fn sale_of_a_destroyed_charger_becomes_final_through_a_valley_without_its_valida
         cooperative.buy_energy(DriverId(1), ChargerId(0), 1_000).unwrap();
         cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).unwrap();
         if is_held_stripped {
-            [0, 4].into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+            [0, 4].into_iter().for_each(|charger| _ = cooperative.run_relay_contact(ChargerId(charger)));
             cooperative.replace_courier();
         }
         assert!(cooperative.plug_in(DriverId(0), ChargerId(4), 0, usize::MAX).outcome.is_synced);
@@ -143,7 +143,7 @@ fn long_backlog_of_a_destroyed_charger_survives_the_restart_of_its_only_holder()
         for index in 1..=sale_count {
             cooperative.buy_energy(DriverId(u32::from(index < sale_count)), ChargerId(0), 10).unwrap();
             if index == stripped_count {
-                [0, 4].into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+                [0, 4].into_iter().for_each(|charger| _ = cooperative.run_relay_contact(ChargerId(charger)));
                 cooperative.replace_courier();
             }
         }
@@ -165,7 +165,7 @@ fn payer_without_a_relay_cache_gives_authorizations_to_a_charger_that_holds_the_
         for index in 1..=sale_count {
             cooperative.buy_energy(DriverId(u32::from(index < sale_count)), ChargerId(0), 10).unwrap();
         }
-        [0, 4].into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+        [0, 4].into_iter().for_each(|charger| _ = cooperative.run_relay_contact(ChargerId(charger)));
         cooperative.replace_courier();
         crate::receipted_entries::restart_payer(&mut cooperative);
         assert!(cooperative.plug_in(DriverId(0), ChargerId(4), 0, usize::MAX).outcome.is_synced);

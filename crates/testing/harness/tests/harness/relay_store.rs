@@ -25,7 +25,7 @@ fn fetch_sales(cooperative: &mut Cooperative, charger: ChargerId, sale_count: u3
         cooperative.time += 7_200;
         cooperative.buy_energy(DriverId(index % 3), charger, 100).unwrap();
     }
-    assert!(cooperative.send_courier(charger).outcome.is_synced);
+    assert!(cooperative.run_relay_contact(charger).outcome.is_synced);
     cooperative.courier.save_relay(cooperative.time).unwrap();
 }
 
@@ -56,7 +56,7 @@ fn a_restarted_phone_delivers_what_many_saves_stored() {
         fetch_sales(&mut cooperative, ChargerId(0), sale_count);
         restart_courier(&mut cooperative, &disk);
     }
-    cooperative.send_courier(ChargerId(1));
+    cooperative.run_relay_contact(ChargerId(1));
     assert_eq!(count_held_entries(&cooperative, 1), count_held_entries(&cooperative, 0));
 }
 
@@ -70,7 +70,7 @@ fn a_torn_frame_hides_no_later_save() {
     restart_courier(&mut cooperative, &disk);
     fetch_sales(&mut cooperative, ChargerId(0), 2);
     restart_courier(&mut cooperative, &disk);
-    cooperative.send_courier(ChargerId(1));
+    cooperative.run_relay_contact(ChargerId(1));
     assert_eq!(count_held_entries(&cooperative, 1), count_held_entries(&cooperative, 0));
 }
 
@@ -102,14 +102,14 @@ fn fetch_public_updates(cooperative: &mut Cooperative, accused: ChargerId) -> Ch
     cooperative.machines[0].charger.get_node_mut().receive_proof(accused, &proof).unwrap();
     cooperative.buy_energy(DriverId(0), ChargerId(0), 100).unwrap();
     cooperative.send_courier_to_office();
-    assert!(cooperative.send_courier(ChargerId(0)).outcome.is_synced);
+    assert!(cooperative.run_relay_contact(ChargerId(0)).outcome.is_synced);
     enrolled
 }
 
 /// Returns whether the courier knows `enrolled`, and whether it carries a proof against `accused` to charger 1.
 fn check_public_updates(cooperative: &mut Cooperative, enrolled: ChargerId, accused: ChargerId) -> [bool; 2] {
     let is_enrolled = cooperative.courier.get_directory().get_charger(enrolled).is_some();
-    assert!(cooperative.send_courier(ChargerId(1)).outcome.is_synced);
+    assert!(cooperative.run_relay_contact(ChargerId(1)).outcome.is_synced);
     [is_enrolled, cooperative.machines[1].get_node().get_evidence().contains_key(&accused)]
 }
 
@@ -133,7 +133,7 @@ fn a_failure_at_any_write_of_a_save_loses_no_earlier_save_and_hides_no_later_one
                 disk.lose_unsynced(success_count);
                 restart_courier(&mut cooperative, &disk);
                 assert_eq!(check_public_updates(&mut cooperative, first, accused[0]), [true; 2], "case={case:?}");
-                cooperative.send_courier(ChargerId(0));
+                cooperative.run_relay_contact(ChargerId(0));
             }
             cooperative.courier.save_relay(cooperative.time).unwrap();
             restart_courier(&mut cooperative, &disk);

@@ -26,7 +26,7 @@ const SHORT_WINDOW_BYTES: u32 = 90_000;
 fn publish_to_source() -> (Cooperative, ReleaseContents) {
     let mut cooperative = Cooperative::default();
     cooperative.publish_releases(&[create_release(1, RELEASE_BYTES)]);
-    cooperative.send_courier(SOURCE);
+    cooperative.run_relay_contact(SOURCE);
     (cooperative, create_release(1, RELEASE_BYTES))
 }
 
@@ -128,7 +128,7 @@ fn uploaded_pieces_take_no_entry_from_the_download() {
         run_contact(&mut cooperative.courier, &mut cooperative.machines[SOURCE].charger, plug_in, usize::MAX);
         // Without the entries, two would have fit.
         assert_eq!(count_stored_pieces(&cooperative.machines[SOURCE].data), usize::from(has_release));
-        cooperative.send_courier(DESTINATION);
+        cooperative.run_relay_contact(DESTINATION);
         cooperative.machines[DESTINATION].get_node().get_replica().get_held_length(SOURCE)
     };
     let expected_count = count_relayed_entries(false);
@@ -173,7 +173,7 @@ fn damaged_piece_is_never_relayed_and_is_fetched_again() {
         cooperative.machines[SOURCE].restart(0);
         visit_charger(&mut cooperative, SOURCE, DEFAULT_WINDOW_BYTES);
         assert!(!cooperative.machines[SOURCE].holds_release(&release), "offset={offset}");
-        cooperative.send_courier(SOURCE);
+        cooperative.run_relay_contact(SOURCE);
         cooperative.machines[SOURCE].restart(0);
         assert!(cooperative.machines[SOURCE].holds_release(&release), "offset={offset}");
     }
@@ -199,7 +199,7 @@ fn failed_write_of_any_piece_leaves_a_charger_that_sells() {
         cooperative.machines[DESTINATION].restart(success_count);
         // A read finds the slots that the power loss has damaged.
         cooperative.machines[DESTINATION].holds_release(&release);
-        cooperative.send_courier(DESTINATION);
+        cooperative.run_relay_contact(DESTINATION);
         assert!(cooperative.machines[DESTINATION].holds_release(&release), "success_count={success_count}, {timing:?}");
     }
 }
@@ -208,7 +208,7 @@ fn failed_write_of_any_piece_leaves_a_charger_that_sells() {
 fn pieces_leave_the_last_free_space_to_the_ledger() {
     let (mut cooperative, release) = publish_to_source();
     cooperative.machines[DESTINATION].charger.set_free_disk_bytes(Publication::MAX_BYTES);
-    assert!(cooperative.send_courier(DESTINATION).byte_count < RELEASE_PIECE_BYTES);
+    assert!(cooperative.run_relay_contact(DESTINATION).byte_count < RELEASE_PIECE_BYTES);
     let machine = &mut cooperative.machines[DESTINATION];
     let mut phone =
         ScriptedPhone::connect(cooperative.founding, &mut machine.charger, DEFAULT_WINDOW_BYTES, 600).unwrap();
@@ -217,7 +217,7 @@ fn pieces_leave_the_last_free_space_to_the_ledger() {
     phone.disconnect(&mut machine.charger);
     assert_eq!(count_stored_pieces(&machine.data), 0);
     machine.charger.set_free_disk_bytes(1 << 30);
-    cooperative.send_courier(DESTINATION);
+    cooperative.run_relay_contact(DESTINATION);
     assert!(cooperative.machines[DESTINATION].holds_release(&release));
 }
 
@@ -227,7 +227,7 @@ fn new_publication_keeps_shared_files_and_withdrawal_deletes_all() {
     let [first, second] = [1, 2].map(|major| move || create_release(major, RELEASE_BYTES * usize::from(major)));
     for (files, expected_counts) in [(vec![first(), second()], (40, 60)), (vec![second()], (0, 40)), (vec![], (0, 0))] {
         cooperative.publish_releases(&files);
-        let sent_count = cooperative.send_courier(SOURCE).byte_count / RELEASE_PIECE_BYTES;
+        let sent_count = cooperative.run_relay_contact(SOURCE).byte_count / RELEASE_PIECE_BYTES;
         assert_eq!((sent_count, count_stored_pieces(&cooperative.machines[SOURCE].data)), expected_counts);
         visit_charger(&mut cooperative, SOURCE, DEFAULT_WINDOW_BYTES);
     }
@@ -284,7 +284,7 @@ fn charger_stores_no_forged_unpublished_or_repeated_piece() {
     assert!(error.to_string().contains("invalid proof"), "{error}");
     phone.disconnect(charger);
     assert_eq!(count_stored_pieces(&cooperative.machines[DESTINATION].data), 1);
-    cooperative.send_courier(DESTINATION);
+    cooperative.run_relay_contact(DESTINATION);
     assert!(cooperative.machines[DESTINATION].holds_release(&release));
 }
 
@@ -294,7 +294,7 @@ fn phone_follows_only_the_newest_publication_of_the_office_within_the_limits() {
     let old_record = cooperative.courier.get_directory().get_publication_record().unwrap().clone();
     let old_publication = Publication::clone(cooperative.courier.get_directory().get_publication().unwrap());
     cooperative.publish_releases(&[create_release(2, 40_000)]);
-    cooperative.send_courier(SOURCE);
+    cooperative.run_relay_contact(SOURCE);
     visit_charger(&mut cooperative, SOURCE, DEFAULT_WINDOW_BYTES);
     let office = &cooperative.founding.office_identity;
     let sign_record = |key, publication| {

@@ -64,7 +64,7 @@ fn flapping_station_causes_one_report_per_hour() {
     let mut cooperative = Cooperative::default();
     for minute in 0..150 {
         cooperative.machines[0].charger.set_station_fault_count(1 + minute);
-        cooperative.send_courier(ChargerId(0));
+        cooperative.run_relay_contact(ChargerId(0));
     }
     assert_eq!(cooperative.machines[0].get_node().get_replica().get_held_length(ChargerId(0)), 3);
     cooperative.send_courier_to_office();

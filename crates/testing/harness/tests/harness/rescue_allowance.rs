@@ -47,7 +47,7 @@ fn read_books(cooperative: &mut Cooperative) -> (i64, u32, u32) {
 
 /// Charger 0 hands its updates over and hears nothing more, while the others make those updates final.
 fn read_books_before_collection(cooperative: &mut Cooperative) -> (i64, u32, u32) {
-    cooperative.send_courier(ChargerId(0));
+    cooperative.run_relay_contact(ChargerId(0));
     cooperative.gossip_among(&[1, 2, 3].map(ChargerId));
     query_office(cooperative)
 }

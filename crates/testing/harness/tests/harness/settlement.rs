@@ -10,8 +10,8 @@ use cowbridge_office::{
     RecordRecovery, SettlementReport, Settlements,
 };
 use cowbridge_protocol::{
-    Annex, ChannelId, ChargerId, DriverId, Entry, Grant, GrantKind, LedgerFormat, LedgerKey, OPENED_ACCOUNT, Operation,
-    PrivateRecord, RecordContent, RecordNumber, SingleUsePayment, TopUpRequest, TransferOrder,
+    ChannelId, ChargerId, DriverId, Entry, Grant, GrantKind, LedgerFormat, LedgerKey, OPENED_ACCOUNT, Operation,
+    PrivateRecord, RecordContent, RecordMetadata, RecordNumber, SingleUsePayment, TopUpRequest, TransferOrder,
 };
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Refusal};
@@ -222,7 +222,7 @@ fn recall_counts_only_once_final_and_takes_effect_once() {
     );
     let record = get_last_record(&cooperative);
     cooperative.send_courier_to_office();
-    cooperative.send_courier(ChargerId(0));
+    cooperative.run_relay_contact(ChargerId(0));
     cooperative.send_courier_to_office();
     assert_eq!(
         Settlements::new(&mut cooperative.office).settle_advances(cooperative.time).unwrap(),
@@ -356,7 +356,7 @@ fn lowered_cap_counts_once_its_citation_is_final() {
         .map(ChargerId)
         .into_iter()
         .for_each(|charger| _ = cooperative.buy_energy(DriverId(0), charger, 1_000).unwrap());
-    cooperative.send_courier(ChargerId(0));
+    cooperative.run_relay_contact(ChargerId(0));
     cooperative.send_courier_to_office();
     assert_eq!(list_exposures(&mut cooperative), [1_000_000; 3]);
     synchronize_office(&mut cooperative);
@@ -435,9 +435,10 @@ fn advance_and_its_repayment_add_at_most_15_bytes_once_final() {
             kind: GrantKind::TopUp { reference: [0; 8] },
             totals_wh: totals_wh.into(),
         };
-        let annex = Annex { elapsed_s: 0, parts_wh: vec![9_000; totals_wh.len()], ..Annex::default() };
+        let metadata =
+            RecordMetadata { elapsed_s: 0, parts_wh: vec![9_000; totals_wh.len()], ..RecordMetadata::default() };
         let (record, format) = (PrivateRecord::Grant(grant), LedgerFormat::VERSION_3);
-        RecordContent::new_annexed(0, &record, &annex, format, &[0; 32], &LedgerKey([0; 32])).body.len()
+        RecordContent::new_with_metadata(0, &record, &metadata, format, &[0; 32], &LedgerKey([0; 32])).body.len()
     };
     let ordinary_bytes = measure_entry(vec![Operation::Payment { account: 500, amount_wh: 9_000 }])
         + measure_grant(&[(ChargerId(900), 500_000), (ChargerId(930), 200_000)]);
@@ -497,7 +498,7 @@ fn report_pending_advance() -> Cooperative {
     sign_allowances(&mut cooperative, 20_000);
     synchronize_office(&mut cooperative);
     borrow_energy(&mut cooperative, ChargerId(1), 20_000);
-    cooperative.send_courier(ChargerId(1));
+    cooperative.run_relay_contact(ChargerId(1));
     cooperative.send_courier_to_office();
     assert_eq!(get_allowance(&mut cooperative, 1).outstanding_wh, 0);
     cooperative

@@ -47,7 +47,7 @@ fn create_backlog() -> Cooperative {
     for charger in DISTANT.into_iter().chain([NEIGHBOR, LAGGING]) {
         sell_sessions(&mut cooperative, charger);
     }
-    cooperative.send_courier(LAGGING);
+    cooperative.run_relay_contact(LAGGING);
     cooperative.gossip_among(&Vec::from_iter(ChargerId::range(0..4).chain(DISTANT).chain([NEIGHBOR])));
     cooperative
 }
@@ -88,7 +88,7 @@ fn lagging_charger_finalizes_its_own_drivers_receipts_first() {
     (0..4).for_each(|_| visit_lagging(&mut cooperative, 3_000));
     assert!(get_lagging_replica(&cooperative).get_final_length(LAGGING) >= SESSION_COUNT);
     assert!(cooperative.machines[LAGGING].get_node().get_status().missing_entry_count > SESSION_COUNT);
-    cooperative.send_courier(LAGGING);
+    cooperative.run_relay_contact(LAGGING);
     assert!(DISTANT.iter().all(|&log| get_lagging_replica(&cooperative).get_final_length(log) >= SESSION_COUNT));
 }
 
@@ -161,7 +161,7 @@ fn quiet_charger_that_knows_no_lag_keeps_blocks_that_arrive_before_their_predece
 fn new_phone_fetches_older_entries_with_spare_bytes() {
     let mut cooperative = create_backlog();
     load_courier(&mut cooperative, 1);
-    cooperative.send_courier(ChargerId(0));
+    cooperative.run_relay_contact(ChargerId(0));
     visit_lagging(&mut cooperative, DEFAULT_WINDOW_BYTES);
     let lengths = DISTANT.map(|log| get_lagging_replica(&cooperative).get_final_length(log));
     assert!(lengths.iter().all(|&length| length >= SESSION_COUNT), "{lengths:?}");

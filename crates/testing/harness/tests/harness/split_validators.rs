@@ -1,8 +1,8 @@
 //! Small validator sets at their exact tolerance, against Byzantine validators that act as one.
 //!
 //! Many origins fork at once, each in its own valley, so one schedule is many trials. Until the final gossip, honest
-//! chargers exchange only statements, over random links: they vote without knowing of the forks. The Byzantine validators
-//! tell each charger and the office something else, and then fall silent. The adversary reads no threshold.
+//! chargers exchange only statements, over random links: they vote without knowing of the forks. The Byzantine
+//! validators tell each charger and the office something else, and then fall silent. The adversary reads no threshold.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -12,7 +12,7 @@ use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, derive_key, o
 use cowbridge_node::Node;
 use cowbridge_office::{ChargerLifecycle, Replacements};
 use cowbridge_protocol::{
-    ChargerId, DriverId, Hash, LogClaims, Record, Scope, SectionDraft, Side, Statement, StatementDraft,
+    ChargerId, DriverId, Hash, LogClaims, Record, Scope, SectionDraft, Statement, StatementDraft, VotePhase,
 };
 use cowbridge_storage::MemoryDisk;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -55,8 +55,8 @@ struct ForkedLog {
     branches: [Branch; 2],
     /// The branch that each honest charger gets first.
     first_branches: BTreeMap<ChargerId, usize>,
-    /// The probability with which the Byzantine validators claim each side, and the one with which they claim a stop.
-    claim_shares: [f64; Side::COUNT],
+    /// The probability with which the Byzantine validators claim each phase, and the one with which they claim a stop.
+    claim_shares: [f64; VotePhase::COUNT],
     stop_share: f64,
     retirement: Option<Arc<Record>>,
     accepted_hash: Option<Hash>,
@@ -112,7 +112,7 @@ impl Run {
         ForkedLog {
             branches,
             first_branches,
-            claim_shares: Side::ALL.map(|_| choose_share()),
+            claim_shares: VotePhase::ALL.map(|_| choose_share()),
             stop_share: choose_share(),
             retirement: is_retired.then(|| self.retire_charger(origin)),
             accepted_hash: None,
@@ -263,7 +263,7 @@ impl Run {
         self.cooperative.gossip_among(honest);
         honest.iter().for_each(|&charger| self.assert_agreement(charger));
         for node in honest.iter().map(|&charger| self.cooperative.machines[charger].get_node()) {
-            assert!(honest.iter().all(|&charger| node.is_in_good_standing(charger)), "seed={}", self.seed);
+            assert!(honest.iter().all(|&charger| node.is_active(charger)), "seed={}", self.seed);
             for (&log, _) in self.logs.iter().filter(|(_, forked)| forked.is_final_anywhere) {
                 let status = node.get_log_status(log).unwrap();
                 assert_eq!(status.finalized, 1, "no convergence: seed={}, log={log}, {status:?}", self.seed);

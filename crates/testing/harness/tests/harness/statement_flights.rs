@@ -5,8 +5,8 @@ use std::sync::Arc;
 use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Founding, UniformDraft, derive_key};
 use cowbridge_protocol::{
-    ChargerId, Claim, DecodeError, FlightRecorder, LogClaims, ReceivedStatement, SectionDraft, Side, Statement,
-    StatementBatch, StatementDecoder, StatementDraft, StatementEncoder,
+    ChargerId, Claim, DecodeError, FlightRecorder, LogClaims, ReceivedStatement, SectionDraft, Statement,
+    StatementBatch, StatementDecoder, StatementDraft, StatementEncoder, VotePhase,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -55,11 +55,11 @@ fn flights_rebuild_the_signed_bytes() {
 }
 
 #[test]
-fn flights_keep_every_side_and_flag() {
+fn flights_keep_every_phase_and_flag() {
     let (mut random, quorum_set) = (ChaCha8Rng::seed_from_u64(0), &QuorumSet::new_flat(3, ChargerId::range(0..4)));
     let directory = Founding::get_default().get_directory();
     let generate_statement = |counter| {
-        let claim_shares = Side::ALL.map(|_| [0.0, 0.05, 0.9][random.random_range(0..3)]);
+        let claim_shares = VotePhase::ALL.map(|_| [0.0, 0.05, 0.9][random.random_range(0..3)]);
         let logs = Vec::from_iter(ChargerId::range(0..[1, 64, 70][random.random_range(0..3)]).map(|log| {
             let claims = claim_shares.map(|share| {
                 random
@@ -81,12 +81,12 @@ fn flights_keep_every_side_and_flag() {
         let decoded = Statement::decode(&bytes).unwrap();
         assert_eq!(bytes, statement.as_bytes());
         for &LogClaims { log, claims, is_stopped, is_sealed, is_single } in logs {
-            let accepted_length = claims[Side::Accepted as usize].map_or(0, |claim| claim.length);
-            let expected_claims = Side::ALL.map(|side| {
-                claims[side as usize].filter(|claim| side == Side::Accepted || claim.length > accepted_length)
+            let accepted_length = claims[VotePhase::Accepted as usize].map_or(0, |claim| claim.length);
+            let expected_claims = VotePhase::ALL.map(|phase| {
+                claims[phase as usize].filter(|claim| phase == VotePhase::Accepted || claim.length > accepted_length)
             });
             let expected_lengths = expected_claims.map(|claim| claim.map_or(0, |claim| claim.length));
-            assert_eq!(Side::ALL.map(|side| decoded.get_length(log, side)), expected_lengths);
+            assert_eq!(VotePhase::ALL.map(|phase| decoded.get_length(log, phase)), expected_lengths);
             assert_eq!(decoded.find_single(log).map(|single| single.claims), is_single.then_some(expected_claims));
             assert_eq!((decoded.has_stopped(log), decoded.has_sealed(log)), (is_stopped, is_sealed));
         }
@@ -108,7 +108,8 @@ fn similar_statement_earlier_in_the_flight_is_the_reference() {
     assert_eq!(error, DecodeError::OutOfRange { field: "reference", value: 6 });
 }
 
-/// Each of three flights is memoized or not, and ends early. In half of the runs, one coding is dropped, repeated or changed.
+/// Each of three flights is memoized or not, and ends early. In half of the runs, one coding is dropped, repeated or
+/// changed.
 #[test]
 fn memoized_flights_decode_like_unknown_ones() {
     let statements = sign_growing_statements(&mut ChaCha8Rng::seed_from_u64(1));

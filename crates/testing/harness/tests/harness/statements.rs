@@ -2,7 +2,7 @@
 
 use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Founding, UniformDraft};
-use cowbridge_protocol::{ChargerId, Claim, Scope, Side, Statement};
+use cowbridge_protocol::{ChargerId, Claim, Scope, Statement, VotePhase};
 use cowbridge_sync::{LogPosition, StatementPosition, Summary};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -45,16 +45,16 @@ fn statement_opens_to_exactly_the_claims_that_were_signed() {
         assert!(
             statement.list_singles().iter().map(|single| (single.log, statement.has_stopped(single.log))).eq(singles)
         );
-        for (log, side) in ChargerId::range(0..log_count).flat_map(|log| Side::ALL.map(|side| (log, side))) {
+        for (log, phase) in ChargerId::range(0..log_count).flat_map(|log| VotePhase::ALL.map(|phase| (log, phase))) {
             let is_digested = |log: &ChargerId| statement.find_single(*log).is_none();
             let group = statement.find_section(log).unwrap().0.list_logs();
-            let get_claim = |log: ChargerId| *claims[log].get(side as usize)?;
+            let get_claim = |log: ChargerId| *claims[log].get(phase as usize)?;
             let mut opening = Vec::from_iter(group.filter(is_digested).filter_map(get_claim).map(|claim| claim.hash));
-            assert_eq!(statement.open_claim(log, side, &opening), get_claim(log), "seed={seed}, log={log}");
+            assert_eq!(statement.open_claim(log, phase, &opening), get_claim(log), "seed={seed}, log={log}");
             if is_digested(&log) && !opening.is_empty() {
                 let index = random.random_range(0..opening.len());
                 opening[index][0] ^= 1;
-                assert_eq!(statement.open_claim(log, side, &opening), None, "seed={seed}, log={log}");
+                assert_eq!(statement.open_claim(log, phase, &opening), None, "seed={seed}, log={log}");
             }
         }
         let index = random.random_range(0..bytes.len());

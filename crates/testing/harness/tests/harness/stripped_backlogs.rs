@@ -63,7 +63,7 @@ fn backlog_becomes_final_with_short_windows_and_full_caches() {
             for charger in ALL.into_iter().filter(|&charger| charger != ORIGIN) {
                 match random.random_range(0..8) {
                     0..4 => deliver_stripped_entries(&mut cooperative, charger),
-                    4 => _ = [ORIGIN, charger].map(|stop| cooperative.send_courier(stop)),
+                    4 => _ = [ORIGIN, charger].map(|stop| cooperative.run_relay_contact(stop)),
                     _ => {}
                 }
             }
@@ -74,7 +74,7 @@ fn backlog_becomes_final_with_short_windows_and_full_caches() {
             if random.random_ratio(1, 50) {
                 cooperative.machines[charger].restart(seed);
             }
-            assert!(cooperative.send_courier(charger).outcome.is_synced);
+            assert!(cooperative.run_relay_contact(charger).outcome.is_synced);
         }
         cooperative.converge();
     });
@@ -85,11 +85,11 @@ fn full_cache_fetches_no_pending_entry_twice() {
     const VALIDATOR: ChargerId = ChargerId(0);
     let mut cooperative = Cooperative { window_bytes: 50_000, ..Cooperative::new(&FOUNDING) };
     append_entries(&mut cooperative, 2_000);
-    let [first_bytes, _] = [ORIGIN, VALIDATOR].map(|stop| cooperative.send_courier(stop).byte_count);
+    let [first_bytes, _] = [ORIGIN, VALIDATOR].map(|stop| cooperative.run_relay_contact(stop).byte_count);
     let segment_bytes = cooperative.window_bytes as usize + first_bytes;
     cooperative.courier.set_cache_limits(CacheLimits { segment_bytes, ..CacheLimits::default() });
     for _ in 0..3 {
-        let byte_count = cooperative.send_courier(VALIDATOR).byte_count;
+        let byte_count = cooperative.run_relay_contact(VALIDATOR).byte_count;
         assert!(byte_count < first_bytes / 4, "byte_count={byte_count}, first_bytes={first_bytes}");
     }
 }
@@ -117,8 +117,8 @@ fn backlog_crosses_a_low_traffic_charger_that_is_the_only_route_to_its_validator
     }
 }
 
-/// Each phone commutes between two neighbors in a line of chargers, so authorizations cross a valley that requests them only
-/// once they are overdue.
+/// Each phone commutes between two neighbors in a line of chargers, so authorizations cross a valley that requests them
+/// only once they are overdue.
 #[test]
 fn backlog_crosses_a_line_of_chargers() {
     static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[4, 1, 2]));
@@ -142,7 +142,7 @@ fn backlog_crosses_a_line_of_chargers() {
             std::mem::swap(&mut cooperative.courier, &mut phones[index]);
             for &charger in &line[index..index + 2] {
                 cooperative.time += interval_s;
-                assert!(cooperative.send_courier(charger).outcome.is_synced);
+                assert!(cooperative.run_relay_contact(charger).outcome.is_synced);
             }
             std::mem::swap(&mut cooperative.courier, &mut phones[index]);
             if random.random_ratio(1, 100) {

@@ -194,7 +194,7 @@ fn move_survives_a_power_loss_at_any_write_and_the_loss_of_the_data_directory() 
             FaultTiming::ALL[write_count as usize % 3],
             FaultKind::SyncFailed,
         );
-        let is_complete = cooperative.send_courier(SELLER).outcome.is_synced;
+        let is_complete = cooperative.run_relay_contact(SELLER).outcome.is_synced;
         cooperative.replace_courier();
         cooperative.machines[SELLER].restart(write_count);
         if write_count % 2 == 1 {
@@ -270,12 +270,12 @@ fn sale_on_another_branch_convicts_both_logs_and_leaves_the_credit_in_doubt() {
     let mut twin = cooperative.machines[SELLER].duplicate().unwrap();
     let successor = abandon_logs(&mut cooperative, [SELLER]);
     cooperative.send_courier_to_office();
-    cooperative.send_courier(SELLER);
+    cooperative.run_relay_contact(SELLER);
     std::mem::swap(&mut twin, &mut cooperative.machines[SELLER]);
     cooperative.buy_energy(DRIVER, SELLER, 9_000).unwrap();
     cooperative.plug_in(DRIVER, ChargerId(5), 0, usize::MAX);
     run_days(&mut cooperative, 2, &[5, 2, 3, 6, 7]);
-    assert!(!cooperative.office.get_node().is_in_good_standing(successor));
+    assert!(!cooperative.office.get_node().is_active(successor));
     assert_eq!(AbandonedLogs::new(&cooperative.office).find_ending(SELLER), Some(LogEnding::Unknown));
     assert_eq!((get_reissued_wh(&cooperative, SELLER), assess_credit_wh(&mut cooperative, SELLER).0), (0, 0));
 }
@@ -391,7 +391,7 @@ fn lose_last_entries(cooperative: &mut Cooperative, holders: &[u32]) -> MemoryDi
         node.append_entry(vec![Operation::OpenAccount { driver }], &[], cooperative.time).unwrap();
         node.persist_own_log().unwrap();
     }
-    cooperative.send_courier(SELLER);
+    cooperative.run_relay_contact(SELLER);
     cooperative.replace_courier();
     let (data, losers) = (cooperative.machines[SELLER].data.copy_contents(), [&[SELLER.0], holders].concat());
     gossip_separately(cooperative, &losers);
@@ -529,8 +529,8 @@ pub fn deliver_records(cooperative: &mut Cooperative, is_delivered: fn(&PublicRe
     }
 }
 
-/// The cut-off quorum returns before the office's seal reaches any charger. Returns by how much the driver's booked sales
-/// and the reissue together exceed the seller's escrow.
+/// The cut-off quorum returns before the office's seal reaches any charger. Returns by how much the driver's booked
+/// sales and the reissue together exceed the seller's escrow.
 pub fn compute_excess_wh_after_return(cooperative: &mut Cooperative) -> i64 {
     let honest_chargers = Vec::from_iter(ALL.into_iter().filter(|&index| index != SELLER.0));
     (0..3).for_each(|_| gossip_separately(cooperative, &honest_chargers));
@@ -548,7 +548,7 @@ fn validators_echo_a_successor_only_once_they_hold_the_closure() {
         let mut deliver_and_report = |is_delivered| {
             deliver_records(&mut cooperative, is_delivered);
             (0..3).for_each(|_| gossip_separately(&mut cooperative, &REACHABLE));
-            REACHABLE.into_iter().for_each(|index| _ = cooperative.send_courier(ChargerId(index)));
+            REACHABLE.into_iter().for_each(|index| _ = cooperative.run_relay_contact(ChargerId(index)));
             run_days(&mut cooperative, 1, &[]);
             cooperative.replace_courier();
             get_reissued_wh(&cooperative, SELLER)
@@ -578,7 +578,7 @@ pub fn spend_transfer_of_lost_quorum(is_restarted: bool) -> Cooperative {
     cooperative.buy_energy(DRIVER, SELLER, 3_000).unwrap();
     append_transfer(&mut cooperative);
     let courier = std::mem::replace(&mut cooperative.courier, FOUNDING.create_phone(DriverId(9), &MemoryDisk::new()));
-    cooperative.send_courier(SELLER);
+    cooperative.run_relay_contact(SELLER);
     cooperative.gossip_among(&[0, 1, 2, 5].map(ChargerId));
     cooperative.courier = courier;
     let paid_wh = OPENING_WH + 2_000;

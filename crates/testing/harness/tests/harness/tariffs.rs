@@ -44,7 +44,7 @@ fn assign_tariff(cooperative: &mut Cooperative, name: &str, connector: u16) {
 
 fn inform_charger(cooperative: &mut Cooperative) {
     cooperative.send_courier_to_office();
-    cooperative.send_courier(CHARGER);
+    cooperative.run_relay_contact(CHARGER);
 }
 
 fn inform_phone(cooperative: &mut Cooperative) {

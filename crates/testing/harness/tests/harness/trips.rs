@@ -176,7 +176,7 @@ fn grant_that_its_charger_lacks_is_in_transit() {
     request.parts_wh = vec![(ChargerId(2), 30_000)];
     cooperative.office.top_up(&request, "standing order", cooperative.time).unwrap();
     cooperative.send_courier_to_office();
-    cooperative.send_courier(ChargerId(0));
+    cooperative.run_relay_contact(ChargerId(0));
     visit_charger(&mut cooperative, ChargerId(0));
     assert_eq!(cooperative.buy_energy(DriverId(0), ChargerId(2), 1_000), Err(Refusal::CreditInTransit));
     assert_eq!(buy_energy_wh(&mut cooperative, ChargerId(2), 30_000), 30_000);
@@ -375,7 +375,8 @@ fn daily_contacts_during_an_overdue_transfer_send_the_credit_once() {
     }
 }
 
-/// An open bug: to the wallet, this source looks like one that never got the request. See `journal/withdrawn-requests.md`.
+/// An open bug: to the wallet, this source looks like one that never got the request. See
+/// `journal/decisions/credit/withdrawn-requests.md`.
 #[test]
 #[should_panic(expected = "the credit moves once")]
 fn source_that_executes_a_request_and_is_cut_off_causes_no_second_transfer() {
@@ -384,7 +385,7 @@ fn source_that_executes_a_request_and_is_cut_off_causes_no_second_transfer() {
         plan_stop(&mut cooperative, ChargerId(2), 30_000, 13);
         visit_charger(&mut cooperative, ChargerId(3));
         if is_executed {
-            [3, 1].into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+            [3, 1].into_iter().for_each(|charger| _ = cooperative.run_relay_contact(ChargerId(charger)));
             cooperative.replace_courier();
         }
         for day in 1..11 {
@@ -521,13 +522,14 @@ fn request_after_a_change_of_key_does_not_reuse_the_nonce_of_an_executed_order()
 }
 
 /// Returns the credit at charger 2 after two stops of 15 kWh from charger 0. The key changes after the execution of the
-/// first request, before the wallet or the office has learned of that. The driver then buys at `next_charger`, or visits it.
+/// first request, before the wallet or the office has learned of that. The driver then buys at `next_charger`, or
+/// visits it.
 fn fund_stops_around_a_change_of_key(changes_key: bool, next_charger: ChargerId) -> u32 {
     let mut cooperative = create_commuter();
     buy_energy_wh(&mut cooperative, ChargerId(1), OPENING_WH);
     plan_stop(&mut cooperative, ChargerId(2), 15_000, 20);
     visit_charger(&mut cooperative, ChargerId(3));
-    [3, 0].into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+    [3, 0].into_iter().for_each(|charger| _ = cooperative.run_relay_contact(ChargerId(charger)));
     if changes_key {
         rotate_key(&mut cooperative);
     }
@@ -558,7 +560,7 @@ fn request_after_a_change_of_key_does_not_reuse_the_nonce_of_an_executed_overdue
         buy_energy_wh(&mut cooperative, ChargerId(1), OPENING_WH);
         plan_stop(&mut cooperative, ChargerId(2), 15_000, 20);
         visit_charger(&mut cooperative, ChargerId(3));
-        [3, 0].into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+        [3, 0].into_iter().for_each(|charger| _ = cooperative.run_relay_contact(ChargerId(charger)));
         assert!(cooperative.phones[0].cancel_stop(ChargerId(2), Some(20 * DAY_S)).unwrap());
         // Charger 3 does not know that charger 0 has executed the request, so the wallet abandons it as overdue.
         cooperative.time += 9 * DAY_S;
@@ -589,7 +591,7 @@ fn later_request_does_not_reuse_the_nonce_of_a_withdrawn_or_executed_one() {
             // Charger 0 funds the stop once the request to charger 1 is overdue.
             visit_charger(&mut cooperative, ChargerId([3, 0][day % 2]));
             if is_executed && day == 0 {
-                [3, 1].into_iter().for_each(|charger| _ = cooperative.send_courier(ChargerId(charger)));
+                [3, 1].into_iter().for_each(|charger| _ = cooperative.run_relay_contact(ChargerId(charger)));
             }
             cooperative.time += DAY_S;
         }

@@ -108,8 +108,8 @@ fn sell_sessions(cooperative: &mut Cooperative, charger: ChargerId, session_coun
     }
 }
 
-/// Returns a cooperative in which the seller and the remote charger have sold for two blocks, each sale under a grant of its
-/// own, and in which the long log is final.
+/// Returns a cooperative in which the seller and the remote charger have sold for two blocks, each sale under a grant
+/// of its own, and in which the long log is final.
 pub fn create_history() -> Cooperative {
     let mut cooperative = Cooperative::new(&FOUNDING);
     for index in 0..4 * BLOCK_LENGTH {
@@ -187,8 +187,8 @@ fn restore_certificates(cooperative: &mut Cooperative, certificates: Vec<WireCer
     node.commit(cooperative.time).unwrap();
 }
 
-/// Sends `charger` a courier that has no entry and no record. The history is so short that a phone would bring all of it
-/// along with the certificates.
+/// Sends `charger` a courier that has no entry and no record. The history is so short that a phone would bring all of
+/// it along with the certificates.
 pub fn deliver_certificates(cooperative: &mut Cooperative, charger: ChargerId) {
     deliver_certificates_from(cooperative, &RUNNING, charger);
 }
@@ -366,15 +366,15 @@ fn charger_whose_guarded_accept_precedes_the_snapshot_takes_its_entries_from_an_
     assert!(get_replica(&cooperative, REMOTE).get_start_length(LONG_LOG) > 0);
 }
 
-/// Returns a cooperative in which the remote charger has lost its data directory. Its guard names an accept of its own log
-/// before the snapshot, from which the `emptied` validators have started.
+/// Returns a cooperative in which the remote charger has lost its data directory. Its guard names an accept of its own
+/// log before the snapshot, from which the `emptied` validators have started.
 pub fn empty_remote_charger_after(emptied: &[ChargerId]) -> Cooperative {
     let mut cooperative = create_history();
     // Its secure directory has the own entries from the last accept on, but no anchor is in that block.
     sell_sessions(&mut cooperative, REMOTE, BLOCK_LENGTH);
     cooperative.gossip_among(&RUNNING);
     sell_sessions(&mut cooperative, REMOTE, 3 * BLOCK_LENGTH);
-    cooperative.send_courier(REMOTE);
+    cooperative.run_relay_contact(REMOTE);
     cooperative.gossip_among(&VALIDATORS);
     cooperative.send_courier_to_office();
     certify_snapshot_among(&mut cooperative, REMOTE, &VALIDATORS);
@@ -409,7 +409,7 @@ fn validator_signs_no_snapshot_that_it_has_not_computed() {
     let mut cooperative = create_history();
     cooperative.time += i64::from(SNAPSHOT_INTERVAL_ROUNDS) * ROUND_S;
     let round = FOUNDING.get_directory().get_roster().compute_round(cooperative.time).next_multiple_of(4);
-    VALIDATORS.iter().for_each(|&id| _ = cooperative.send_courier(id));
+    VALIDATORS.iter().for_each(|&id| _ = cooperative.run_relay_contact(id));
     let checkpoint = cooperative.machines[SELLER].get_node().draft_checkpoint(get_valley(SELLER), round).unwrap();
     let honest = SnapshotDescriptor::from_checkpoint(&checkpoint).unwrap();
     let changes: [fn(&mut SnapshotDescriptor); 5] = [
@@ -480,7 +480,7 @@ fn crash_at_any_write_of_a_start_from_a_snapshot_loses_nothing() {
         cooperative.machines[REMOTE].fault_plan.fail_after(success_count, timing, FaultKind::DiskFull);
         let tour = [SELLER, REMOTE].into_iter().cycle().take(8);
         let is_complete =
-            Vec::from_iter(tour.map(|id| cooperative.send_courier(id))).iter().all(|it| it.error.is_none());
+            Vec::from_iter(tour.map(|id| cooperative.run_relay_contact(id))).iter().all(|it| it.error.is_none());
         assert!(!is_complete || get_replica(&cooperative, REMOTE).get_start_length(LONG_LOG) > 0);
         restart_machine(&mut cooperative.machines[REMOTE], success_count);
         catch_up(&mut cooperative, REMOTE);

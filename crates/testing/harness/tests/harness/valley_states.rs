@@ -58,7 +58,8 @@ fn list_states(node: &Node) -> Vec<ValleyState> {
     states.into_values().collect()
 }
 
-/// Gives [`FOLLOWER`] the validators' statements and the entries of `branch`, without authorizations and without any record.
+/// Gives [`FOLLOWER`] the validators' statements and the entries of `branch`, without authorizations and without any
+/// record.
 fn finalize_branch(cooperative: &mut Cooperative, branch: &Branch) {
     cooperative.send_courier_to_office();
     for _ in 0..=branch.get_length() / 4_096 {
@@ -163,7 +164,7 @@ fn request_in_a_followed_log_is_executed_once_and_before_it_is_final() {
     let follower = get_follower(&mut cooperative);
     follower.receive_segments(&branch.encode()).unwrap();
     follower.commit(0).unwrap();
-    cooperative.send_courier(FOLLOWER);
+    cooperative.run_relay_contact(FOLLOWER);
     let replica = get_follower(&mut cooperative).get_replica();
     assert_eq!((replica.get_final_length(SOURCE), replica.get_held_length(FOLLOWER)), (0, 1));
     finalize_branch(&mut cooperative, &branch);
@@ -231,7 +232,7 @@ fn transfer_from_a_distant_log_repays_a_debt_in_a_followed_one() {
 fn receipt_of_a_followed_log_becomes_final_and_a_false_one_convicts_before_that() {
     let mut cooperative = create_cooperative();
     let receipt = cooperative.buy_energy(DRIVER, SOURCE, 1_000).unwrap();
-    [SOURCE, FOLLOWER].into_iter().for_each(|charger| _ = cooperative.send_courier(charger));
+    [SOURCE, FOLLOWER].into_iter().for_each(|charger| _ = cooperative.run_relay_contact(charger));
     let false_terms =
         [ReceiptTerms { paid_wh: 999, ..receipt.terms }, ReceiptTerms { driver: DriverId(1), ..receipt.terms }];
     let false_receipts = false_terms
@@ -275,7 +276,7 @@ fn followed_log_switches_to_the_branch_that_is_final() {
         loser.append_transfer(DRIVER, FOLLOWER, 500);
         set_budget(&mut cooperative, FOLLOWER, if is_demoted { 7 } else { 0 });
         cooperative.send_courier_to_office();
-        cooperative.send_courier(FOLLOWER);
+        cooperative.run_relay_contact(FOLLOWER);
         cooperative.machines[0].charger.get_node_mut().receive_segments(&winner.encode()).unwrap();
         cooperative.gossip_among(&VALIDATORS);
         let follower = get_follower(&mut cooperative);
@@ -355,7 +356,7 @@ fn restart_keeps_a_followed_valley_and_promotes_it_only_after_a_delay() {
     assert_eq!(follower.get_replica().get_final_length(SOURCE), branch.get_length());
     assert_eq!(compute_source_balance_wh(follower, OPENING_WH + 900), i64::from(OPENING_WH) - 100);
     cooperative.send_courier_to_office();
-    cooperative.send_courier(FOLLOWER);
+    cooperative.run_relay_contact(FOLLOWER);
     let start_time = cooperative.time;
     for (day_count, expected_state) in [(3, Followed), (5, Applied)] {
         let follower = get_follower(&mut cooperative);
@@ -396,7 +397,7 @@ fn charger_with_few_visits_that_keeps_lagging_applies_only_its_own_valley() {
         let (time, follower) = (cooperative.time, get_follower(&mut cooperative));
         statements.iter().for_each(|statement| follower.receive_statement(statement.as_bytes(), time).unwrap());
         cooperative.replace_courier();
-        cooperative.send_courier(FOLLOWER);
+        cooperative.run_relay_contact(FOLLOWER);
         let state = list_states(get_follower(&mut cooperative))[2];
         assert!(state == Applied || day > 4, "day={day}");
     }

@@ -199,7 +199,7 @@ fn charger_that_loses_its_data_directory_still_refuses_a_blocked_voucher() {
 }
 
 #[test]
-fn voucher_that_is_added_before_the_enrolment_answer_goes_to_the_member() {
+fn voucher_that_is_added_before_the_enrollment_answer_goes_to_the_member() {
     let (mut cooperative, tickets) = issue_vouchers(2);
     let [member, guest] = [(); 2].map(|()| cooperative.add_phone());
     let [member_update, guest_update] = [member, guest].map(|phone| enroll_phone(&mut cooperative, phone));

@@ -62,7 +62,7 @@ fn false_accusations_cannot_crowd_updates_out_of_an_upload() {
     let messages =
         Vec::from_iter(ChargerId::range(0..60).map(|accused| Message::Evidence(accused, accusation.clone().into())));
     charger.exchange(phone, &messages).unwrap();
-    let byte_count = cooperative.send_courier(ChargerId(0)).byte_count;
+    let byte_count = cooperative.run_relay_contact(ChargerId(0)).byte_count;
     assert!(byte_count < plug_in.window_bytes as usize / 8, "byte_count={byte_count}");
 }
 

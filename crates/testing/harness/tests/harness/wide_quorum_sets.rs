@@ -35,7 +35,7 @@ pub fn create_cooperative() -> Cooperative {
 pub fn run_day(cooperative: &mut Cooperative, silent: Option<ChargerId>) -> usize {
     cooperative.time += 86_400;
     let visited = ChargerId::range(0..CHARGER_COUNT).filter(|&id| Some(id) != silent);
-    visited.clone().for_each(|id| assert!(cooperative.send_courier(id).outcome.is_synced));
+    visited.clone().for_each(|id| assert!(cooperative.run_relay_contact(id).outcome.is_synced));
     visited.map(|id| cooperative.machines[id].list_final_payments(ChargerId(0)).len()).min().unwrap()
 }
 
@@ -156,7 +156,7 @@ fn is_final_through_non_core_members(lags_daily: bool) -> bool {
             assert!(node.get_status().missing_entry_count > 0, "day={day}");
         }
         for charger in ChargerId::range(0..VALLEY_SIZE).filter(|&id| id != ChargerId(2)) {
-            assert!(cooperative.send_courier(charger).outcome.is_synced);
+            assert!(cooperative.run_relay_contact(charger).outcome.is_synced);
         }
         assert_eq!(cooperative.machines[0].get_node().get_status().missing_entry_count, 0, "day={day}");
         !cooperative.machines[0].list_final_payments(ChargerId(0)).is_empty()

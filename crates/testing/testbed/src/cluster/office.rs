@@ -29,7 +29,7 @@ pub(super) enum OfficeRequest {
 #[derive(Deserialize, Serialize)]
 pub(super) struct OfficeChange {
     pub grants: Vec<audit::Grant>,
-    enrolments: Vec<(DriverId, u32)>,
+    enrollments: Vec<(DriverId, u32)>,
     topup_index: Option<usize>,
     /// All of them, not only the new ones.
     completed_commands: BTreeSet<usize>,
@@ -73,7 +73,7 @@ impl JournaledOffice {
                 Entry::OfficeChanged(change) => {
                     // The first change repeats the opening balances.
                     office.clerk.grants.clear();
-                    office.clerk.driver_indexes.extend(change.enrolments.iter().copied());
+                    office.clerk.driver_indexes.extend(change.enrollments.iter().copied());
                     office.journaled_topups.extend(change.topup_index);
                     office.clerk.treasurer.completed_commands.extend(&change.completed_commands);
                     interrupted_request = None;
@@ -137,9 +137,9 @@ impl JournaledOffice {
 
     fn journal_change(&mut self, topup_index: Option<usize>) {
         let grants = std::mem::take(&mut self.clerk.grants);
-        let enrolments = std::mem::take(&mut self.clerk.enrolments);
+        let enrollments = std::mem::take(&mut self.clerk.enrollments);
         let completed_commands = self.clerk.treasurer.completed_commands.clone();
-        let change = OfficeChange { grants, enrolments, topup_index, completed_commands };
+        let change = OfficeChange { grants, enrollments, topup_index, completed_commands };
         self.journal.append(&Entry::OfficeChanged(change));
         if let Some(rows) = self.clerk.take_allowance_rows() {
             self.journal.append(&Entry::Allowances(rows));

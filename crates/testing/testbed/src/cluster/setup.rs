@@ -2,7 +2,7 @@
 
 use cowbridge_fba::{EchoRule, QuorumPolicy};
 use cowbridge_protocol::codec::encode;
-use cowbridge_protocol::{AllowanceSlip, ChargerId, Genesis};
+use cowbridge_protocol::{AllowanceNotification, ChargerId, Genesis};
 use cowbridge_scenario::Scenario;
 use cowbridge_slices::{QuorumPlan, TrafficHistory, VotingRules};
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,7 @@ pub struct Setup {
 #[derive(Deserialize, Serialize)]
 pub(super) struct FoundingRecords {
     pub echo_rules: Vec<(String, EchoRule)>,
-    pub allowances: Vec<AllowanceSlip>,
+    pub allowances: Vec<AllowanceNotification>,
 }
 
 impl Setup {

@@ -10,8 +10,8 @@ use cowbridge_protocol::{
     StatementEncoder,
 };
 use cowbridge_sync::{
-    Link, MAX_PRIORITY_LOG_COUNT, MAX_REQUESTED_HEAD_COUNT, Message, Need, RequestedHead, StatementPosition, Summary,
-    WireSummary,
+    EntryRequest, Link, MAX_PRIORITY_LOG_COUNT, MAX_REQUESTED_HEAD_COUNT, Message, RequestedHead, StatementPosition,
+    Summary, WireSummary,
 };
 use rand::seq::{IndexedMutRandom, IndexedRandom};
 use rand::{Rng, SeedableRng};
@@ -197,7 +197,7 @@ impl Garbler {
             5 => summary
                 .rewrite_statements(|positions| positions.extend(ChargerId::range(8_000..8_064).map(want_signer))),
             _ => {
-                let draw_need = |_| Need {
+                let draw_need = |_| EntryRequest {
                     log: ChargerId(draw_extreme(rng)),
                     start: draw_extreme(rng),
                     entry_count: draw_extreme(rng),
@@ -221,8 +221,8 @@ impl Garbler {
     }
 }
 
-/// A signature of the handshake differs from run to run. If the corruption precedes its end, the peer may decode its bytes
-/// as other fields, so they are replaced by constant ones to keep the run deterministic.
+/// A signature of the handshake differs from run to run. If the corruption precedes its end, the peer may decode its
+/// bytes as other fields, so they are replaced by constant ones to keep the run deterministic.
 fn replace_link_signature(message: &Message, payload: &[u8], corrupted: &mut [u8]) {
     let signature = match message {
         Message::Customer(customer) => customer.signature.as_bytes(),

@@ -1,4 +1,4 @@
-//! Misbehaving chargers and phones. `journal/adversaries.md` lists what each attempts.
+//! Misbehaving chargers and phones. `journal/decisions/testing/adversaries.md` lists what each attempts.
 //!
 //! Each one wraps the production core, and rewrites what it signs and sends. They use only the keys of tampered
 //! chargers and cheating drivers. They sign new lies only at contacts that request energy, so that a proof has the

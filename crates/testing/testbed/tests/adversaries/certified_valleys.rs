@@ -42,7 +42,8 @@ static FOUNDING: LazyLock<Founding> = LazyLock::new(|| build_founding(&[VALLEY_S
 /// Its idle valley makes every contact exchange digests.
 static PADDED_FOUNDING: LazyLock<Founding> =
     LazyLock::new(|| build_founding(&[VALLEY_SIZE as usize, VALLEY_SIZE as usize, MAX_UNDIGESTED_LOG_COUNT]));
-/// Visits after which a charger had no totals of a liar's log, and a certificate beyond the entries that are final there.
+/// Visits after which a charger had no totals of a liar's log, and a certificate beyond the entries that are final
+/// there.
 static LEADING_CERTIFICATE_COUNT: AtomicUsize = AtomicUsize::new(0);
 /// Those at which it also held the losing branch.
 static LOSING_BRANCH_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -262,7 +263,7 @@ impl Execution {
             self.count_leading_certificate(charger);
         } else {
             self.cooperative.replace_courier();
-            route.into_iter().cycle().take(4).for_each(|charger| _ = self.cooperative.send_courier(charger));
+            route.into_iter().cycle().take(4).for_each(|charger| _ = self.cooperative.run_relay_contact(charger));
         }
     }
 
@@ -377,7 +378,8 @@ fn only_the_certified_transfers_of_a_distant_forked_log_are_spent() {
     assert!(seeds.len() < 12 || counts.iter().all(|&count| count >= seeds.len()), "{counts:?}");
 }
 
-/// In each, a seller has echoed entries of a valley that is then certified, and later needs its snapshot for a transfer.
+/// In each, a seller has echoed entries of a valley that is then certified, and later needs its snapshot for a
+/// transfer.
 #[test]
 fn echo_of_certified_entries_does_not_prevent_a_start_from_a_snapshot() {
     check_seeds(&[41_047, 41_094, 41_164, 41_380], true);

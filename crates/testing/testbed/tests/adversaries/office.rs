@@ -28,7 +28,7 @@ fn retirement_and_replacement_wait_until_the_restored_office_resumes() {
 }
 
 #[test]
-fn plans_a_forced_closure_and_enrolments_take_effect_around_a_restore() {
+fn plans_a_forced_closure_and_enrollments_take_effect_around_a_restore() {
     let mut trace = Trace::new();
     trace.add_tours(1, 0..14, &[ChargerId(9), ChargerId(1)], 1_000).add_drain(0..30);
     // Charger 10 cannot switch, so only a forced closure ends the earlier plans.
@@ -37,13 +37,13 @@ fn plans_a_forced_closure_and_enrolments_take_effect_around_a_restore() {
         sets: [("main".into(), Arc::new(QuorumSet::new_flat(5, ChargerId::range(validators))))].into(),
         is_regional: false,
     };
-    let enrolment = OfficeCommandKind::EnrollCharger { valley: "main".into() };
+    let enrollment = OfficeCommandKind::EnrollCharger { valley: "main".into() };
     let mut replay = trace.build_replay();
     let commands = [
         (1, publish_plan(1..8)),
-        (4, enrolment.clone()),
+        (4, enrollment.clone()),
         (6, publish_plan(2..9)),
-        (6, enrolment),
+        (6, enrollment),
         (8, OfficeCommandKind::ForceClosure),
         (3, OfficeCommandKind::EnrollCharger { valley: "main".into() }),
     ];

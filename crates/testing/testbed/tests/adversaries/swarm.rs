@@ -21,7 +21,7 @@ use rayon::prelude::*;
 use crate::convergence::run_to_convergence;
 use crate::replay::Replay;
 
-/// Seeds that have failed before. `journal/adversaries.md` has the cause of each.
+/// Seeds that have failed before. `journal/decisions/testing/adversaries.md` has the cause of each.
 const REGRESSION_SEEDS: [u64; 5] = [1373, 4572, 6487, 7979, 9131];
 /// Like [`REGRESSION_SEEDS`], on the trace with delivery stops.
 const DELIVERY_REGRESSION_SEEDS: [u64; 2] = [2409, 5593];

@@ -1,5 +1,5 @@
-//! A swarm on vouchers: shared codes, cloned phones, cut contacts, power cuts, lost data directories, a charger that forks
-//! its log, its replacement, blocks and office restores. `COWBRIDGE_SWARM_SEEDS` selects the seeds.
+//! A swarm on vouchers: shared codes, cloned phones, cut contacts, power cuts, lost data directories, a charger that
+//! forks its log, its replacement, blocks and office restores. `COWBRIDGE_SWARM_SEEDS` selects the seeds.
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
@@ -112,7 +112,7 @@ impl Swarm {
             }
             10..15 => self.run_office(),
             15..18 => self.cooperative.gossip_among(&HONEST_CHARGERS),
-            18..22 => _ = self.cooperative.send_courier(ChargerId(self.random.random_range(0..6))),
+            18..22 => _ = self.cooperative.run_relay_contact(ChargerId(self.random.random_range(0..6))),
             22..25 => {
                 let phone = self.draw_phone();
                 self.cooperative.plug_in(phone, ChargerId(self.random.random_range(0..4)), 0, usize::MAX);
@@ -123,7 +123,7 @@ impl Swarm {
 
     fn check_final_ledger(&mut self) {
         for _ in 0..3 {
-            self.cooperative.send_courier(TAMPERED);
+            self.cooperative.run_relay_contact(TAMPERED);
             self.cooperative.gossip_among(&HONEST_CHARGERS);
             self.run_office();
         }

@@ -1,6 +1,6 @@
 //! One honest node's step, built on the production `Federation` and `Ballot`.
 
-use cowbridge_fba::{Ballot, Federation, NodeIndex, Side};
+use cowbridge_fba::{Ballot, Federation, NodeIndex, VotePhase};
 
 use super::head::{Head, HeadSet};
 
@@ -63,7 +63,7 @@ impl Node {
     }
 
     pub fn get_voted_head(&self) -> Head {
-        self.branch.get_prefix(self.ballot.get_length(Side::Echoed))
+        self.branch.get_prefix(self.ballot.get_length(VotePhase::Echoed))
     }
 
     pub fn get_accepted_head(&self) -> Head {
@@ -75,7 +75,7 @@ impl Node {
     }
 
     pub fn get_statement(&self) -> Statement {
-        let has_voted_claim = self.ballot.get_length(Side::Echoed) > self.ballot.get_accepted();
+        let has_voted_claim = self.ballot.get_length(VotePhase::Echoed) > self.ballot.get_accepted();
         let voted = if has_voted_claim { self.get_voted_head() } else { Head::EMPTY };
         Statement { voted, accepted: self.get_accepted_head(), certificate: self.certificate }
     }
@@ -86,7 +86,7 @@ impl Node {
             self.branch = head;
         }
         if head.is_prefix_of(self.branch) {
-            self.ballot.back(Side::Echoed, head.get_length());
+            self.ballot.extend_claim(VotePhase::Echoed, head.get_length());
         }
         self.record_history();
     }
@@ -126,15 +126,15 @@ impl Node {
         let common_length = self.branch.get_common_length(candidate);
         if self.branch.is_prefix_of(candidate) {
             self.branch = candidate;
-            self.ballot.back(Side::Accepted, acceptable_length);
+            self.ballot.extend_claim(VotePhase::Accepted, acceptable_length);
         } else if self.ballot.can_switch_branch(common_length, acceptable_length) {
             let previous = self.ballot;
             self.branch = candidate;
-            self.ballot.switch_branch(common_length, acceptable_length, [Side::Echoed]);
+            self.ballot.switch_branch(common_length, acceptable_length, [VotePhase::Echoed]);
             if tally.rule == Rule::KeepVoteOnSwitch {
                 self.ballot = previous;
                 self.ballot.stop();
-                self.ballot.back(Side::Accepted, acceptable_length);
+                self.ballot.extend_claim(VotePhase::Accepted, acceptable_length);
             }
         }
     }
@@ -164,8 +164,8 @@ impl Tally<'_> {
 
     fn find_final_length(&self, own: Statement, branch: Head) -> u32 {
         let get_lengths = self.project_claims(own, branch);
-        let get_accepted = |node| get_lengths(node, Side::Accepted);
-        let get_backed = |node| get_lengths(node, Side::Echoed).max(get_accepted(node));
+        let get_accepted = |node| get_lengths(node, VotePhase::Accepted);
+        let get_backed = |node| get_lengths(node, VotePhase::Echoed).max(get_accepted(node));
         let own_set = self.federation.get_own_set();
         match self.rule {
             Rule::FinalizeOnVotes => self.federation.find_quorum_lengths(get_backed)[0],
@@ -179,11 +179,11 @@ impl Tally<'_> {
     }
 
     /// Returns each node's voted and accepted length on `branch`. A claim on another branch counts up to the fork.
-    fn project_claims(&self, own: Statement, branch: Head) -> impl Fn(NodeIndex, Side) -> [u32; 1] {
+    fn project_claims(&self, own: Statement, branch: Head) -> impl Fn(NodeIndex, VotePhase) -> [u32; 1] {
         let get_statement = move |node| if node == self.own_node { own } else { self.view[node] };
-        move |node, side| {
+        move |node, phase| {
             let Statement { voted, accepted, .. } = get_statement(node);
-            [if side == Side::Accepted { accepted } else { voted }.get_common_length(branch)]
+            [if phase == VotePhase::Accepted { accepted } else { voted }.get_common_length(branch)]
         }
     }
 }

@@ -1,5 +1,5 @@
 //! *Valley snapshots*: the certified state of all logs of a valley, from which a charger starts without the earlier
-//! entries. The node's own file `snapshot` is another thing. See `journal/snapshots-and-pruning.md`.
+//! entries. The node's own file `snapshot` is another thing. See `journal/decisions/charger/snapshots-and-pruning.md`.
 //!
 //! The newest certified one that a node holds is the valley's *base*. Every replay that would need a missing entry or
 //! record starts there.

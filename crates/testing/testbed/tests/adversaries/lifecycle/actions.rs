@@ -394,8 +394,8 @@ impl Generator {
         }
     }
 
-    /// The newest validators lose their quorum, so the decision plans others. The old quorum decides the idle twin's branch
-    /// meanwhile, and may return before the office's seal reaches anybody.
+    /// The newest validators lose their quorum, so the decision plans others. The old quorum decides the idle twin's
+    /// branch meanwhile, and may return before the office's seal reaches anybody.
     fn draw_lost_set(&mut self) {
         let chargers = Vec::from_iter(ChargerId::range(0..CHARGER_COUNT));
         self.actions.extend(chargers.iter().map(|&charger| Action::Sell { charger, requested_wh: 500 }));
@@ -498,7 +498,7 @@ impl Generator {
             _ => self.actions.push(Action::RestoreOffice),
         }
         self.actions.push(Action::ResumeOffice);
-        let enrolment = Action::Enroll { valley: self.draw_valley(), neighbor: self.draw_charger() };
-        self.actions.extend(self.rng.random::<bool>().then_some(enrolment));
+        let enrollment = Action::Enroll { valley: self.draw_valley(), neighbor: self.draw_charger() };
+        self.actions.extend(self.rng.random::<bool>().then_some(enrollment));
     }
 }

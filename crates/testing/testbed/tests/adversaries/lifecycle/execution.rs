@@ -217,7 +217,7 @@ impl Execution {
         if self.follows_valleys {
             self.cooperative.machines[index].charger.tuning.max_applied_log_count = 0;
         }
-        let exchange = self.cooperative.send_courier(index);
+        let exchange = self.cooperative.run_relay_contact(index);
         if index == TAMPERED {
             return Ok(());
         }
@@ -356,20 +356,18 @@ impl Execution {
             info.valley == format_valley(valley) && directory.get_first_plan(log) == PlanId::PENDING
         });
         let is_blocked = node.list_plan_statuses().any(|status| {
-            status.valley == format_valley(valley)
-                && !status.quorum_set.is_satisfied_by(&|id| node.is_in_good_standing(id))
+            status.valley == format_valley(valley) && !status.quorum_set.is_satisfied_by(&|id| node.is_active(id))
         });
         if !is_blocked || !has_pending_log {
             return Ok(());
         }
         self.metrics.add("awaited_first_plans", 1);
-        let validators =
-            ChargerId::range(0..CHARGER_COUNT).filter(|&id| id != TAMPERED && node.is_in_good_standing(id));
+        let validators = ChargerId::range(0..CHARGER_COUNT).filter(|&id| id != TAMPERED && node.is_active(id));
         self.publish_plan(valley, &Vec::from_iter(validators.take(4)))
     }
 
-    /// `validators publish` refuses every retired validator. This skips only a plan whose honest validators are no quorum
-    /// because a key change has excluded one.
+    /// `validators publish` refuses every retired validator. This skips only a plan whose honest validators are no
+    /// quorum because a key change has excluded one.
     fn publish_plan(&mut self, valley: usize, validators: &[ChargerId]) -> anyhow::Result<()> {
         let key_changes = self.cooperative.office.get_node().get_replica().get_directory().get_key_changes();
         if validators.iter().filter(|&&id| id != TAMPERED && !key_changes.is_excluded(id)).count() < 3 {
@@ -413,7 +411,7 @@ impl Execution {
         let (id, record) =
             ChargerLifecycle::new(&mut self.cooperative.office).enroll_charger(info, self.cooperative.time)?;
         let identity =
-            Identity { peer: Peer::Charger(id), enrolment: Some(record), ..FOUNDING.derive_identity(serial_number) };
+            Identity { peer: Peer::Charger(id), enrollment: Some(record), ..FOUNDING.derive_identity(serial_number) };
         let (index, network) =
             (ChargerId::from_index(self.cooperative.machines.len()), self.cooperative.prepare_installation(id));
         self.cooperative.machines.push(Machine::provision(&network, &identity, self.policy.clone()));
@@ -478,8 +476,8 @@ impl Execution {
     }
 
     /// Every log has one final prefix at all honest parties, and that is all of an honest log unless it is retired.
-    /// A retired charger follows the other logs only up to the key change that excludes it. The seal of an abandoned log
-    /// can exclude a final branch of the tampered charger.
+    /// A retired charger follows the other logs only up to the key change that excludes it. The seal of an abandoned
+    /// log can exclude a final branch of the tampered charger.
     fn check_convergence(&self) -> anyhow::Result<()> {
         let office = self.cooperative.office.get_node();
         for (_, machine) in ChargerId::enumerate(&self.cooperative.machines).filter(|&(index, _)| index != TAMPERED) {

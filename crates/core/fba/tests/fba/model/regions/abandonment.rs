@@ -1,9 +1,10 @@
 //! The abandonment of log 1, which log 0 succeeds: the origin's steps, and the office's reissue of the credit.
 //!
-//! The start of log 0 is the treasurer's decision. In the abandoned log, `a` is a sale and `b` is the terminal entry. The
-//! successor's first entry cites a head of the abandoned log, and each later entry is a sale. A sale spends one unit.
+//! The start of log 0 is the treasurer's decision. In the abandoned log, `a` is a sale and `b` is the terminal entry.
+//! The successor's first entry cites a head of the abandoned log, and each later entry is a sale. A sale spends one
+//! unit.
 
-use cowbridge_fba::Side;
+use cowbridge_fba::VotePhase;
 use itertools::iproduct;
 
 use super::office::OfficeView;
@@ -76,7 +77,7 @@ fn count_sales(log: usize, head: Head) -> u32 {
 
 /// Lists the claims whose entries the node holds.
 fn list_attached_claims(position: &Position) -> impl Iterator<Item = Head> {
-    Side::ALL.into_iter().filter(|&side| position.can_claim(side)).map(|side| position.get_claim(side))
+    VotePhase::ALL.into_iter().filter(|&phase| position.can_claim(phase)).map(|phase| position.get_claim(phase))
 }
 
 impl RegionModel {
@@ -84,11 +85,11 @@ impl RegionModel {
         self.cooperative.abandonment.is_some() && log == SUCCESSOR_LOG
     }
 
-    /// Models `Round::must_withhold_first_echo`. The cited head can arrive at any time. Together with a conflicting entry
-    /// that the node has backed and still holds, it convicts the origin, which stops the successor.
+    /// Models `Round::must_withhold_first_echo`. The cited head can arrive at any time. Together with a conflicting
+    /// entry that the node has backed and still holds, it convicts the origin, which stops the successor.
     pub(super) fn may_echo_successor(&self, state: &State, step: Step) -> bool {
         let Step { log, node, records_index, first_plan, head, .. } = step;
-        if !self.is_successor_log(log) || state.logs[log][node].get_claim(Side::Echoed) != Head::EMPTY {
+        if !self.is_successor_log(log) || state.logs[log][node].get_claim(VotePhase::Echoed) != Head::EMPTY {
             return true;
         }
         let is_fork_proof = |cited: Head| {
@@ -100,8 +101,8 @@ impl RegionModel {
             && (has_closure || self.has_defect(Defect::EchoBeforeClosure) || self.has_defect(Defect::UnclosedPlan))
     }
 
-    /// Models `Round::find_ratification_limit` before the seal. A node need not hold the successor's first entry unless it
-    /// has an attached claim on it.
+    /// Models `Round::find_ratification_limit` before the seal. A node need not hold the successor's first entry unless
+    /// it has an attached claim on it.
     pub(super) fn is_within_cited_head(&self, state: &State, log: usize, node: usize, head: Head) -> bool {
         log != ABANDONED_LOG
             || self.has_defect(Defect::RatificationBeyondCitedHead)
@@ -161,7 +162,8 @@ impl RegionModel {
         states
     }
 
-    /// Returns the head with the most sales that the old validators can decide, once a quorum of them has stopped the log.
+    /// Returns the head with the most sales that the old validators can decide, once a quorum of them has stopped the
+    /// log.
     fn find_last_claimed_head(&self, state: &State) -> Option<Head> {
         let succession = self.successions[ABANDONED_LOG][self.cooperative.honest_count].last()?;
         let view = OfficeView { model: self, state, log: ABANDONED_LOG, succession, is_adversarial: true };
@@ -226,8 +228,9 @@ impl RegionModel {
                 .any(|(cited, position)| cited.conflicts_with(position.final_head))
     }
 
-    /// Returns whether the office can book a sale whose credit it has reissued. It books the final prefix of the abandoned
-    /// log, and the entries up to a terminal head that a final entry cites. Any claim may reach it after the reissue.
+    /// Returns whether the office can book a sale whose credit it has reissued. It books the final prefix of the
+    /// abandoned log, and the entries up to a terminal head that a final entry cites. Any claim may reach it after the
+    /// reissue.
     pub(super) fn can_book_reissued_credit(&self, state: &State) -> bool {
         self.cooperative.abandonment.filter(|_| !self.cooperative.allows_double_booking).is_some_and(|spec| {
             let is_reissued = |head| self.sum_reissued_credit(state) + count_sales(ABANDONED_LOG, head) > spec.credit;

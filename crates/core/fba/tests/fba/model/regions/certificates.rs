@@ -3,7 +3,7 @@
 //! An honest node may have signed any prefix of its final head, so signatures need no state. A step takes one log of a
 //! checkpoint, which covers every combination of logs and every order of checkpoints.
 
-use cowbridge_fba::{Ballot, CertifiedPrefix, NodeIndex, PlanFederation, PlanId, Side, Terms};
+use cowbridge_fba::{Ballot, CertifiedPrefix, NodeIndex, PlanFederation, PlanId, Terms, VotePhase};
 use itertools::iproduct;
 
 use super::state::Certification;
@@ -39,7 +39,7 @@ impl RegionModel {
                 && (self.is_byzantine(state, signer) || self.may_sign_as_weak_node(checkpoint, signer));
         };
         let signed_head = match self.has_defect(Defect::SignedAccept) {
-            true => position.get_claim(Side::Accepted),
+            true => position.get_claim(VotePhase::Accepted),
             false => position.final_head,
         };
         let succession = self.successions[log][signer.to_index()].last().unwrap();
@@ -105,11 +105,12 @@ impl RegionModel {
     pub(super) fn list_switched_states(&self, state: &State) -> Vec<State> {
         let switch_branch = |(node, log): (usize, usize)| {
             let (mut position, head) = (state.logs[log][node], state.certifications[log].head);
-            for side in
-                Side::TENTATIVE.into_iter().filter(|&side| state.logs[log][node].get_claim(side).conflicts_with(head))
+            for phase in VotePhase::TENTATIVE
+                .into_iter()
+                .filter(|&phase| state.logs[log][node].get_claim(phase).conflicts_with(head))
             {
                 position.is_stopped = true;
-                position.is_lost[side as usize] = true;
+                position.is_lost[phase as usize] = true;
             }
             (position != state.logs[log][node]).then(|| state.with_change(|state| state.logs[log][node] = position))
         };
@@ -155,14 +156,14 @@ impl RegionModel {
     pub(super) fn start_from_snapshot(&self, state: &State, node: usize) -> Option<State> {
         let head = state.certifications.first().filter(|_| self.cooperative.certifying_node == Some(node))?.head;
         let (position, mut ballot) = (state.logs[0][node], Ballot::default());
-        Side::ALL.into_iter().for_each(|side| ballot.back(side, position.get_claim(side).get_length()));
+        VotePhase::ALL.into_iter().for_each(|phase| ballot.extend_claim(phase, position.get_claim(phase).get_length()));
         let may_start = ballot.can_start_from_snapshot(head.get_length()) || self.has_defect(Defect::NewerSnapshot);
         may_start.then(|| {
             state.with_change(|state| {
                 let position = &mut state.logs[0][node];
                 position.snapshot_head = head;
-                let accepted_length = position.get_claim(Side::Accepted).get_length();
-                position.is_lost[Side::Accepted as usize] |= (1..head.get_length()).contains(&accepted_length);
+                let accepted_length = position.get_claim(VotePhase::Accepted).get_length();
+                position.is_lost[VotePhase::Accepted as usize] |= (1..head.get_length()).contains(&accepted_length);
             })
         })
     }

@@ -1,6 +1,6 @@
 //! What must hold in every state of a [`RegionModel`].
 
-use cowbridge_fba::{NodeIndex, Side};
+use cowbridge_fba::{NodeIndex, VotePhase};
 use itertools::{Itertools, iproduct};
 use stateright::Property;
 
@@ -57,8 +57,8 @@ impl RegionModel {
         // echo counts as destroyed, and so exceeds the tolerance.
         let has_unrecoverable_echo =
             iproduct!(&state.logs[log], list_final_heads(state, log)).any(|(position, head)| {
-                let echo = position.get_claim(Side::Echoed);
-                position.is_lost[Side::Echoed as usize] && echo != head && head.is_prefix_of(echo)
+                let echo = position.get_claim(VotePhase::Echoed);
+                position.is_lost[VotePhase::Echoed as usize] && echo != head && head.is_prefix_of(echo)
             });
         // The seal, which lets ratifiers go beyond the cited head, is not modeled for an abandoned log.
         let exceeds_cited_head = iproduct!(self.list_followers(), list_final_heads(state, log))

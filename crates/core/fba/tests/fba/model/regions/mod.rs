@@ -12,7 +12,9 @@ mod office;
 mod state;
 mod steps;
 
-use cowbridge_fba::{EchoRule, NodeIndex, PlanFederation, PlanId, PlanSwitch, QuorumRule, QuorumSet, Side, Succession};
+use cowbridge_fba::{
+    EchoRule, NodeIndex, PlanFederation, PlanId, PlanSwitch, QuorumRule, QuorumSet, Succession, VotePhase,
+};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -44,7 +46,7 @@ impl Records {
 /// What a tally decides.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Rule {
-    Back(Side),
+    Back(VotePhase),
     Finalize,
     Replace,
 }
@@ -130,8 +132,8 @@ pub enum Defect {
     UnclosedPlan,
     /// An office that lacks the cited head reissues what the last claims of the old validators have left.
     ReissueByLastClaims,
-    /// These rules need one claim fewer on that side.
-    LoweredThreshold(&'static [Rule], Side),
+    /// These rules need one claim fewer in that phase.
+    LoweredThreshold(&'static [Rule], VotePhase),
 }
 
 #[derive(Clone, Default, PartialEq)]

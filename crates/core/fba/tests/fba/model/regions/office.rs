@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_fba::{NodeIndex, PlanId, Side, Succession};
+use cowbridge_fba::{NodeIndex, PlanId, Succession, VotePhase};
 
 use super::state::Position;
 use super::{Defect, RegionModel, Rule, State};
@@ -31,8 +31,9 @@ impl OfficeView<'_> {
 
     fn list_bounds(self, node: NodeIndex) -> impl Iterator<Item = Head> {
         let position = self.state.logs[self.log].get(node.to_index()).into_iter();
-        position
-            .flat_map(|position| [Side::Echoed, Side::Ratified, Side::Accepted].map(|side| position.get_claim(side)))
+        position.flat_map(|position| {
+            [VotePhase::Echoed, VotePhase::Ratified, VotePhase::Accepted].map(|phase| position.get_claim(phase))
+        })
     }
 
     /// Returns 1 if `node` has made its last claims, by `is_last`, and none of them contains `head`.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_fba::{CertifiedPrefix, PlanId, Side};
+use cowbridge_fba::{CertifiedPrefix, PlanId, VotePhase};
 
 use super::Cooperative;
 use super::abandonment::AbandonmentState;
@@ -12,15 +12,15 @@ use crate::model::head::HeadSet;
 /// One honest node's position on one log.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
 pub struct Position {
-    /// Indexed by side. A vote or a ratification within the accepted head is empty.
-    pub claims: [Head; Side::COUNT],
-    /// Indexed by side. Stale statements still carry these.
-    pub released_claims: [Head; Side::COUNT],
+    /// Indexed by phase. A vote or a ratification within the accepted head is empty.
+    pub claims: [Head; VotePhase::COUNT],
+    /// Indexed by phase. Stale statements still carry these.
+    pub released_claims: [Head; VotePhase::COUNT],
     pub final_head: Head,
     pub is_stopped: bool,
     pub is_sealed: bool,
-    /// Indexed by side: the guard has only the claim's fingerprint.
-    pub is_lost: [bool; Side::COUNT],
+    /// Indexed by phase: the guard has only the claim's fingerprint.
+    pub is_lost: [bool; VotePhase::COUNT],
     /// The node has the hashes only of the heads that extend this one.
     pub snapshot_head: Head,
 }
@@ -48,33 +48,33 @@ impl Certification {
 }
 
 impl Position {
-    pub fn get_claim(&self, side: Side) -> Head {
-        self.claims[side as usize]
+    pub fn get_claim(&self, phase: VotePhase) -> Head {
+        self.claims[phase as usize]
     }
 
-    pub fn can_claim(&self, side: Side) -> bool {
-        !self.is_lost[side as usize] && !self.is_lost[Side::Accepted as usize]
+    pub fn can_claim(&self, phase: VotePhase) -> bool {
+        !self.is_lost[phase as usize] && !self.is_lost[VotePhase::Accepted as usize]
     }
 
-    /// Returns what a receiver of the node's next statement counts on `side`.
-    pub fn get_published_claim(&self, side: Side) -> Head {
-        let (claim, accepted) = (self.get_claim(side), self.get_claim(Side::Accepted));
-        let is_omitted = side == Side::Echoed && self.is_stopped && claim.is_prefix_of(accepted);
-        if is_omitted || !self.can_claim(side) { Head::EMPTY } else { claim }
+    /// Returns what a receiver of the node's next statement counts on `phase`.
+    pub fn get_published_claim(&self, phase: VotePhase) -> Head {
+        let (claim, accepted) = (self.get_claim(phase), self.get_claim(VotePhase::Accepted));
+        let is_omitted = phase == VotePhase::Echoed && self.is_stopped && claim.is_prefix_of(accepted);
+        if is_omitted || !self.can_claim(phase) { Head::EMPTY } else { claim }
     }
 
     pub fn accept(&mut self, head: Head, releases_votes: bool) {
-        self.claims[Side::Accepted as usize] = head;
-        for side in Side::TENTATIVE {
-            let (index, claim) = (side as usize, self.get_claim(side));
-            if claim.conflicts_with(head) && (releases_votes || side != Side::Voted) {
+        self.claims[VotePhase::Accepted as usize] = head;
+        for phase in VotePhase::TENTATIVE {
+            let (index, claim) = (phase as usize, self.get_claim(phase));
+            if claim.conflicts_with(head) && (releases_votes || phase != VotePhase::Voted) {
                 (self.claims[index], self.released_claims[index]) = (Head::EMPTY, claim);
                 (self.is_stopped, self.is_lost[index]) = (true, false);
             } else if claim.is_prefix_of(head) {
                 self.is_lost[index] = false;
-                self.claims[index] = match side {
-                    Side::Echoed if self.is_stopped => claim,
-                    Side::Echoed => head,
+                self.claims[index] = match phase {
+                    VotePhase::Echoed if self.is_stopped => claim,
+                    VotePhase::Echoed => head,
                     _ => Head::EMPTY,
                 };
             }

@@ -1,6 +1,6 @@
 //! One honest node's steps, built on the production `Succession`.
 
-use cowbridge_fba::{NodeIndex, PlanId, Side, Terms};
+use cowbridge_fba::{NodeIndex, PlanId, Terms, VotePhase};
 use itertools::iproduct;
 
 use super::state::Position;
@@ -30,10 +30,10 @@ impl RegionModel {
     }
 
     /// Returns whether `holds` is true, given a node whose claim a lowered threshold of `rule` does without.
-    pub(super) fn meets_threshold(&self, rule: Rule, holds: impl Fn(Option<(NodeIndex, Side)>) -> bool) -> bool {
+    pub(super) fn meets_threshold(&self, rule: Rule, holds: impl Fn(Option<(NodeIndex, VotePhase)>) -> bool) -> bool {
         match self.cooperative.defect {
-            Some(Defect::LoweredThreshold(rules, side)) if rules.contains(&rule) => {
-                NodeIndex::range(0..self.cooperative.honest_count as u32).any(|node| holds(Some((node, side))))
+            Some(Defect::LoweredThreshold(rules, phase)) if rules.contains(&rule) => {
+                NodeIndex::range(0..self.cooperative.honest_count as u32).any(|node| holds(Some((node, phase))))
             }
             _ => holds(None),
         }
@@ -48,7 +48,8 @@ impl RegionModel {
                     || cited.is_prefix_of(source.final_head)
                     || (self.cooperative.certifying_node == Some(node)
                         && cited.is_prefix_of(state.certifications[source_log].head))
-                    || (self.has_defect(Defect::UnfinalCitation) && cited.is_prefix_of(source.get_claim(Side::Echoed)))
+                    || (self.has_defect(Defect::UnfinalCitation)
+                        && cited.is_prefix_of(source.get_claim(VotePhase::Echoed)))
             })
     }
 
@@ -70,7 +71,7 @@ impl RegionModel {
         switches.retain(|switch| switch.plan > first_plan);
         let end = Terms { first_plan, switches: &switches }.limit_accepts(duty.plan, u32::MAX);
         let get_accepted = |peer: NodeIndex| match state.logs[log].get(peer.to_index()) {
-            Some(position) => [position.get_claim(Side::Accepted).get_length()],
+            Some(position) => [position.get_claim(VotePhase::Accepted).get_length()],
             None => [end * u32::from(self.is_byzantine(state, peer))],
         };
         end < u32::MAX
@@ -79,22 +80,24 @@ impl RegionModel {
                 || open_plans[0].federation.find_quorum_lengths(get_accepted) >= [end])
     }
 
-    /// Returns how much of `step.head` the node sees `peer` back on `side`.
-    fn observe_claim(&self, state: &State, step: Step, peer: NodeIndex, side: Side) -> u32 {
+    /// Returns how much of `step.head` the node sees `peer` back on `phase`.
+    fn observe_claim(&self, state: &State, step: Step, peer: NodeIndex, phase: VotePhase) -> u32 {
         let Some(position) = state.logs[step.log].get(peer.to_index()) else {
             return match self.cooperative.weak_nodes.iter().find(|weak| weak.0 == peer) {
-                Some((_, echo)) if side == Side::Echoed => echo.get_common_length(step.head),
-                Some((_, echo)) if side == Side::Accepted && echo.conflicts_with(step.head) => step.head.get_length(),
+                Some((_, echo)) if phase == VotePhase::Echoed => echo.get_common_length(step.head),
+                Some((_, echo)) if phase == VotePhase::Accepted && echo.conflicts_with(step.head) => {
+                    step.head.get_length()
+                }
                 _ => step.head.get_length() * u32::from(step.is_adversarial && self.is_byzantine(state, peer)),
             };
         };
         let is_own = peer.to_index() == step.node;
         let claims = match step.is_adversarial && !is_own {
-            true => [position.get_claim(side), position.released_claims[side as usize]],
+            true => [position.get_claim(phase), position.released_claims[phase as usize]],
             false if !is_own && self.may_omit_log(state, step.log, peer.to_index()) => return 0,
-            false => [position.get_published_claim(side); 2],
+            false => [position.get_published_claim(phase); 2],
         };
-        let accept = self.has_defect(Defect::AcceptRaisesEcho).then(|| position.get_claim(Side::Accepted));
+        let accept = self.has_defect(Defect::AcceptRaisesEcho).then(|| position.get_claim(VotePhase::Accepted));
         claims.into_iter().chain(accept).map(|claim| claim.get_common_length(step.head)).fold(0, u32::max)
     }
 
@@ -107,12 +110,16 @@ impl RegionModel {
         let terms = [Terms { first_plan, switches: &switches }];
         let final_lengths = [state.logs[log][node].final_head.get_length()];
         self.meets_threshold(rule, |omitted_claim| {
-            let get_lengths = |peer, side| {
-                [if omitted_claim == Some((peer, side)) { length } else { self.observe_claim(state, step, peer, side) }]
+            let get_lengths = |peer, phase| {
+                [if omitted_claim == Some((peer, phase)) {
+                    length
+                } else {
+                    self.observe_claim(state, step, peer, phase)
+                }]
             };
             match rule {
-                Rule::Back(side) => {
-                    succession.find_justified_lengths(side, &terms, &final_lengths, get_lengths) >= [length]
+                Rule::Back(phase) => {
+                    succession.find_justified_lengths(phase, &terms, &final_lengths, get_lengths) >= [length]
                 }
                 _ => succession.find_final_lengths(&terms, get_lengths) >= [length],
             }
@@ -124,7 +131,7 @@ impl RegionModel {
         let (node, records_index) = (self.cooperative.honest_count, self.cooperative.records.len() - 1);
         let first_plan = self.get_first_plan(state, log);
         let step = Step { log, node, records_index, first_plan, head, is_adversarial: true };
-        let get_lengths = |peer, side| [self.observe_claim(state, step, peer, side)];
+        let get_lengths = |peer, phase| [self.observe_claim(state, step, peer, phase)];
         let succession = &self.successions[log][node][records_index];
         self.with_terms(state, log, head, |terms| succession.find_final_lengths(&[terms], get_lengths))
             >= [head.get_length()]
@@ -152,25 +159,26 @@ impl RegionModel {
     /// Returns the node's position after `rule` has backed or finalized `step.head`, if it can.
     fn apply_rule(&self, state: &State, step: Step, rule: Rule) -> Option<Position> {
         let (mut position, head) = (state.logs[step.log][step.node], step.head);
-        let accepted = position.get_claim(Side::Accepted);
-        let Rule::Back(side) = rule else {
+        let accepted = position.get_claim(VotePhase::Accepted);
+        let Rule::Back(phase) = rule else {
             let is_final = head.is_prefix_of(accepted)
-                && position.can_claim(Side::Accepted)
+                && position.can_claim(VotePhase::Accepted)
                 && self.is_justified(state, step, rule);
             return is_final.then_some(Position { final_head: head, ..position });
         };
         let is_extended = |claim: Head| claim != head && claim.is_prefix_of(head);
         let is_allowed = is_extended(accepted)
-            && is_extended(position.get_claim(side))
-            && position.can_claim(side)
-            && self.successions[step.log][step.node][step.records_index].uses_side(side)
-            && (side != Side::Echoed || self.may_echo(state, step))
-            && (side != Side::Ratified || self.may_ratify(state, step))
-            && (self.is_justified(state, step, rule) || (side == Side::Echoed && self.has_defect(Defect::EarlyEcho)));
-        match side {
+            && is_extended(position.get_claim(phase))
+            && position.can_claim(phase)
+            && self.successions[step.log][step.node][step.records_index].uses_phase(phase)
+            && (phase != VotePhase::Echoed || self.may_echo(state, step))
+            && (phase != VotePhase::Ratified || self.may_ratify(state, step))
+            && (self.is_justified(state, step, rule)
+                || (phase == VotePhase::Echoed && self.has_defect(Defect::EarlyEcho)));
+        match phase {
             _ if !is_allowed => return None,
-            Side::Accepted => position.accept(head, !self.has_defect(Defect::UnreleasedVote)),
-            _ => position.claims[side as usize] = head,
+            VotePhase::Accepted => position.accept(head, !self.has_defect(Defect::UnreleasedVote)),
+            _ => position.claims[phase as usize] = head,
         }
         Some(position)
     }
@@ -201,8 +209,8 @@ impl RegionModel {
                     && (!is_behind_guard || self.has_defect(Defect::UnguardedClosure))
                     && self.can_validate(state, step)
             });
-        let rule_states = iproduct!(steps, Side::ALL.map(Rule::Back).into_iter().chain([Rule::Finalize])).filter_map(
-            |(step, rule)| {
+        let rule_states = iproduct!(steps, VotePhase::ALL.map(Rule::Back).into_iter().chain([Rule::Finalize]))
+            .filter_map(|(step, rule)| {
                 let position = self.apply_rule(state, step, rule)?;
                 Some(state.with_change(|state| {
                     state.logs[step.log][step.node] = position;
@@ -212,29 +220,30 @@ impl RegionModel {
                     }
                     state.learn_closure(step.node, records[step.records_index].first_open_plan);
                 }))
-            },
-        );
+            });
         self.list_recovered_states(state).chain(rule_states)
     }
 
     /// Phones bring a log without a fork back. On a forked one, the node fetches only what other members claim.
     fn list_recovered_states(&self, state: &State) -> impl Iterator<Item = State> {
-        let is_recoverable = |&(log, node, side): &(usize, usize, Side)| {
+        let is_recoverable = |&(log, node, phase): &(usize, usize, VotePhase)| {
             let (positions, is_forked) = (&state.logs[log], self.cooperative.logs[log].is_forked());
-            let holds_claim = |(other, other_side): (&Position, _)| {
-                positions[node].get_claim(side).is_prefix_of(other.get_published_claim(other_side))
+            let holds_claim = |(other, other_phase): (&Position, _)| {
+                positions[node].get_claim(phase).is_prefix_of(other.get_published_claim(other_phase))
             };
-            positions[node].is_lost[side as usize]
-                && positions[node].snapshot_head.is_prefix_of(positions[node].get_claim(side))
+            positions[node].is_lost[phase as usize]
+                && positions[node].snapshot_head.is_prefix_of(positions[node].get_claim(phase))
                 && (!is_forked
-                    || (!self.has_defect(Defect::UnrecoveredClaim) && iproduct!(positions, Side::ALL).any(holds_claim)))
+                    || (!self.has_defect(Defect::UnrecoveredClaim)
+                        && iproduct!(positions, VotePhase::ALL).any(holds_claim)))
         };
-        iproduct!(0..state.logs.len(), self.cooperative.unreliable_node, Side::TENTATIVE)
+        iproduct!(0..state.logs.len(), self.cooperative.unreliable_node, VotePhase::TENTATIVE)
             .filter(is_recoverable)
-            .map(|(log, node, side)| state.with_change(|state| state.logs[log][node].is_lost[side as usize] = false))
+            .map(|(log, node, phase)| state.with_change(|state| state.logs[log][node].is_lost[phase as usize] = false))
     }
 
-    /// Lists the states after a node has learned of a stop, a seal, a closure or a certified branch, or has lost its data.
+    /// Lists the states after a node has learned of a stop, a seal, a closure or a certified branch, or has lost its
+    /// data.
     pub(super) fn list_fault_states(&self, state: &State) -> Vec<State> {
         let mut states = Vec::new();
         for node in 0..self.cooperative.honest_count {
@@ -252,7 +261,7 @@ impl RegionModel {
             let emptied_state = state.with_change(|state| {
                 for position in state.logs.iter_mut().map(|positions| &mut positions[node]) {
                     position.is_lost =
-                        position.claims.map(|claim| !claim.is_prefix_of(position.get_claim(Side::Accepted)));
+                        position.claims.map(|claim| !claim.is_prefix_of(position.get_claim(VotePhase::Accepted)));
                     position.snapshot_head = Head::EMPTY;
                 }
                 self.lose_certificates(state, node);

@@ -1,12 +1,12 @@
 //! The repayments that a wallet hands to a charger before its own purchase, so that they free the cap for it.
 //!
 //! Gossip brings the same records, but only after the sale. The phone also relays them, so each answer starts their
-//! spread once more. A slip is a signed record, so it needs no trust in the wallet.
+//! spread once more. A notification is a signed record, so it needs no trust in the wallet.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use cowbridge_protocol::{AllowanceSlip, ChargerId, RecordNumber};
+use cowbridge_protocol::{AllowanceNotification, ChargerId, RecordNumber};
 
 use crate::early_repayments::find_low_headroom_wh;
 use crate::{Member, Office};
@@ -18,9 +18,9 @@ const MAX_TOP_UP_AGE_S: u64 = 10 * 86_400;
 /// Bounds the work of an answer.
 const MAX_VALLEY_COUNT: usize = 3;
 
-/// Returns the grants that repay other drivers' advances in the valleys where `member` has had most credit, and that the
-/// creditors' logs have not deposited. The chargers with the least free cap come first.
-pub(crate) fn list_repayment_slips(office: &Office, member: &Member) -> Vec<AllowanceSlip> {
+/// Returns the grants that repay other drivers' advances in the valleys where `member` has had most credit, and that
+/// the creditors' logs have not deposited. The chargers with the least free cap come first.
+pub(crate) fn list_repayment_notifications(office: &Office, member: &Member) -> Vec<AllowanceNotification> {
     let (replica, mut totals_wh) = (office.node.get_replica(), BTreeMap::<_, u64>::new());
     let valleys = replica.get_directory().get_valleys();
     for (&charger, &total_wh) in member.totals_wh.iter().filter(|_| !office.registry.allowances.is_empty()) {
@@ -46,10 +46,10 @@ pub(crate) fn list_repayment_slips(office: &Office, member: &Member) -> Vec<Allo
         let chargers = chargers_by_record.entry(record).or_default();
         chargers.extend((!chargers.contains(&charger)).then_some(charger));
     }
-    let build_slip = |(number, chargers): (_, Vec<_>)| {
-        Some(AllowanceSlip { record: office.read_signed_record(number)?, chargers: chargers.into() })
+    let build_notification = |(number, chargers): (_, Vec<_>)| {
+        Some(AllowanceNotification { record: office.read_signed_record(number)?, chargers: chargers.into() })
     };
-    chargers_by_record.into_iter().filter_map(build_slip).collect()
+    chargers_by_record.into_iter().filter_map(build_notification).collect()
 }
 
 /// Lists, for each debtor of `charger`, the latest grant that names it, unless the checked log has deposited that.

@@ -36,12 +36,12 @@ fn restored_office_issues_the_founding_key_that_was_never_issued() {
     cooperative.issue_charger("C0", "first");
     cooperative.back_up_office();
     assert!(cooperative.restore_office("office", &["backup"]).is_held);
-    cooperative.assert_refusal(cooperative.build_enrolment("C0", "twin"), "has already been issued");
+    cooperative.assert_refusal(cooperative.build_enrollment("C0", "twin"), "has already been issued");
     assert_eq!(cooperative.issue_charger("C1", "second").index, ChargerId(1));
     let identity = load_identity(&FileDisk::open(&cooperative.get_path("second/secure")).unwrap()).unwrap();
     let roster = RosterFile::read(&cooperative.get_directory().get_roster_path()).unwrap().roster;
     assert_eq!(identity.secret_key.get_public_key(), roster.chargers[1].key);
-    cooperative.assert_refusal(cooperative.build_enrolment("C1", "twin"), "has already been issued");
+    cooperative.assert_refusal(cooperative.build_enrollment("C1", "twin"), "has already been issued");
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn key_issued_after_the_mirror_began_is_not_issued_again() {
     cooperative.call(SetMirror(Some(BackUp { output_directory: cooperative.get_path("mirror"), passphrase: None })));
     cooperative.issue_charger("C0", "first");
     cooperative.restore_office("office", &["mirror"]);
-    cooperative.assert_refusal(cooperative.build_enrolment("C0", "twin"), "has already been issued");
+    cooperative.assert_refusal(cooperative.build_enrollment("C0", "twin"), "has already been issued");
     assert_eq!(cooperative.issue_charger("C1", "second").index, ChargerId(1));
 }
 
@@ -82,28 +82,28 @@ fn unused_indexes_are_no_chargers_in_reports_and_plans() {
 #[test]
 fn office_that_may_have_lost_an_issue_does_not_repeat_it_unasked() {
     let mut cooperative = found_without_chargers();
-    let build_enrolment = |cooperative: &Cooperative, name, machine| EnrollCharger {
+    let build_enrollment = |cooperative: &Cooperative, name, machine| EnrollCharger {
         is_never_issued: false,
-        ..cooperative.build_enrolment(name, machine)
+        ..cooperative.build_enrollment(name, machine)
     };
     cooperative.back_up_office();
-    cooperative.call(build_enrolment(&cooperative, "C0", "first"));
+    cooperative.call(build_enrollment(&cooperative, "C0", "first"));
     cooperative.restore_on_new_machine();
-    cooperative.assert_refusal(build_enrolment(&cooperative, "C0", "twin"), "cannot tell whether");
+    cooperative.assert_refusal(build_enrollment(&cooperative, "C0", "twin"), "cannot tell whether");
     cooperative.call(Resume::default());
     cooperative.restart_office();
-    cooperative.assert_refusal(build_enrolment(&cooperative, "C0", "twin"), "cannot tell whether");
-    cooperative.call(build_enrolment(&cooperative, "late", "twin"));
+    cooperative.assert_refusal(build_enrollment(&cooperative, "C0", "twin"), "cannot tell whether");
+    cooperative.call(build_enrollment(&cooperative, "late", "twin"));
 }
 
 #[test]
 fn office_restored_from_the_mirror_repeats_an_answer_and_needs_no_confirmation() {
     let mut cooperative = found_without_chargers();
     cooperative.start_mirror();
-    cooperative.call(cooperative.build_enrolment("C0", "first"));
+    cooperative.call(cooperative.build_enrollment("C0", "first"));
     cooperative.restore_office("office", &["mirror"]);
     assert_eq!(cooperative.issue_charger("C0", "first").charger, "C0");
-    cooperative.call(EnrollCharger { is_never_issued: false, ..cooperative.build_enrolment("C1", "second") });
+    cooperative.call(EnrollCharger { is_never_issued: false, ..cooperative.build_enrollment("C1", "second") });
 }
 
 #[test]
@@ -132,8 +132,8 @@ fn office_that_has_noticed_a_rollback_does_not_repeat_an_issue_unasked() {
     // The phone brings its grant back.
     _ = cooperative.try_collect(0, ChargerId(0));
     for _ in 0..2 {
-        let enrolment = EnrollCharger { is_never_issued: false, ..cooperative.build_enrolment(&name, "twin") };
-        cooperative.assert_refusal(enrolment, "cannot tell whether");
+        let enrollment = EnrollCharger { is_never_issued: false, ..cooperative.build_enrollment(&name, "twin") };
+        cooperative.assert_refusal(enrollment, "cannot tell whether");
         cooperative.import_payments("A,M0,4.00");
         cooperative.call(Resume::default());
         cooperative.restart_office();
@@ -141,8 +141,8 @@ fn office_that_has_noticed_a_rollback_does_not_repeat_an_issue_unasked() {
 }
 
 /// Returns the enrolment without the treasurer's word on other copies of the office.
-fn build_default_enrolment(cooperative: &Cooperative, name: &str, machine: &str) -> EnrollCharger {
-    EnrollCharger { is_never_issued: false, is_only_office: false, ..cooperative.build_enrolment(name, machine) }
+fn build_default_enrollment(cooperative: &Cooperative, name: &str, machine: &str) -> EnrollCharger {
+    EnrollCharger { is_never_issued: false, is_only_office: false, ..cooperative.build_enrollment(name, machine) }
 }
 
 /// Only for an office that is still in its founding epoch.
@@ -153,7 +153,7 @@ fn reboot_office(cooperative: &mut Cooperative) {
 }
 
 #[test]
-fn office_that_may_be_a_copy_enrols_only_at_an_index_that_the_validators_have_accepted() {
+fn office_that_may_be_a_copy_enrolls_only_at_an_index_that_the_validators_have_accepted() {
     let restore_from_mirror = |cooperative: &mut Cooperative| {
         cooperative.start_mirror();
         cooperative.restore_office("office", &["mirror"]);
@@ -165,13 +165,13 @@ fn office_that_may_be_a_copy_enrols_only_at_an_index_that_the_validators_have_ac
         interrupt_office(&mut cooperative);
         for _ in 0..2 {
             cooperative
-                .assert_refusal(build_default_enrolment(&cooperative, "late", "first"), "not accepted yet: 0 of");
+                .assert_refusal(build_default_enrollment(&cooperative, "late", "first"), "not accepted yet: 0 of");
             cooperative.restart_office();
         }
         assert_eq!(cooperative.call(ListFleet).chargers.len(), CHARGER_COUNT);
         cooperative.spread_updates();
-        cooperative.assert_refusal(build_default_enrolment(&cooperative, "late", "second"), "not accepted yet: 0 of");
-        assert_eq!(cooperative.call(build_default_enrolment(&cooperative, "late", "first")).charger, "late");
+        cooperative.assert_refusal(build_default_enrollment(&cooperative, "late", "second"), "not accepted yet: 0 of");
+        assert_eq!(cooperative.call(build_default_enrollment(&cooperative, "late", "first")).charger, "late");
     }
 }
 
@@ -181,7 +181,7 @@ fn unacknowledged_reservation_names_outdated_validators_and_both_remedies() {
     cooperative.spread_updates();
     reboot_office(&mut cooperative);
     for expected_text in ["release 0.3.0", "upgrade", "--only-office"] {
-        cooperative.assert_refusal(build_default_enrolment(&cooperative, "late", "first"), expected_text);
+        cooperative.assert_refusal(build_default_enrollment(&cooperative, "late", "first"), expected_text);
     }
 }
 
@@ -190,7 +190,7 @@ fn replacement_that_awaits_its_index_schedules_no_retirement() {
     let mut cooperative = Cooperative::new(1);
     cooperative.spread_updates();
     reboot_office(&mut cooperative);
-    let request = cooperative.build_enrolment("C5-2", "machine").request;
+    let request = cooperative.build_enrollment("C5-2", "machine").request;
     let build_replacement = || ReplaceCharger {
         charger: "C5".into(),
         successor: None,
@@ -214,16 +214,16 @@ fn reboot_needs_the_treasurers_word_for_a_founding_key_unless_a_mirror_would_sho
         }
         reboot_office(&mut cooperative);
         if has_mirror {
-            cooperative.call(build_default_enrolment(&cooperative, "C1", "second"));
-            cooperative.call(build_default_enrolment(&cooperative, "late", "third"));
+            cooperative.call(build_default_enrollment(&cooperative, "C1", "second"));
+            cooperative.call(build_default_enrollment(&cooperative, "late", "third"));
         } else {
-            cooperative.assert_refusal(build_default_enrolment(&cooperative, "C1", "second"), "cannot tell whether");
+            cooperative.assert_refusal(build_default_enrollment(&cooperative, "C1", "second"), "cannot tell whether");
             // A mirror of a directory that is already rolled back shows nothing.
             cooperative.start_mirror();
             cooperative.restart_office();
-            cooperative.assert_refusal(build_default_enrolment(&cooperative, "C1", "second"), "cannot tell whether");
+            cooperative.assert_refusal(build_default_enrollment(&cooperative, "C1", "second"), "cannot tell whether");
             cooperative.restore_office("office", &["mirror"]);
-            cooperative.assert_refusal(build_default_enrolment(&cooperative, "C1", "second"), "cannot tell whether");
+            cooperative.assert_refusal(build_default_enrollment(&cooperative, "C1", "second"), "cannot tell whether");
         }
     }
 }
@@ -232,7 +232,7 @@ fn reboot_needs_the_treasurers_word_for_a_founding_key_unless_a_mirror_would_sho
 fn founding_records_from_a_visitor_put_no_office_on_hold() {
     for is_through_charger in [false, true] {
         let mut cooperative = Cooperative::new(1);
-        let mut records = GenesisFile::read(&cooperative.get_path("office/genesis")).unwrap().enrolments;
+        let mut records = GenesisFile::read(&cooperative.get_path("office/genesis")).unwrap().enrollments;
         records.retain(|record| record.is_founding());
         assert!(!records.is_empty());
         if is_through_charger {
@@ -256,9 +256,9 @@ fn reservation_that_a_week_has_not_accepted_is_signed_anew() {
     reboot_office(&mut cooperative);
     let messages = [0, 6, 1].map(|day_count| {
         cooperative.advance_time(day_count * 86_400);
-        cooperative.try_call(build_default_enrolment(&cooperative, "late", "first")).unwrap_err().message
+        cooperative.try_call(build_default_enrollment(&cooperative, "late", "first")).unwrap_err().message
     });
     assert!(messages[0] == messages[1] && messages[1] != messages[2], "{messages:?}");
     cooperative.spread_updates();
-    cooperative.call(build_default_enrolment(&cooperative, "late", "first"));
+    cooperative.call(build_default_enrollment(&cooperative, "late", "first"));
 }

@@ -13,7 +13,7 @@ const ROTATION_MARKER: u8 = 1;
 
 /// Lets the office book a record that returns without those before it. Records of release 0.1.0 have none.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
-pub struct Annex {
+pub struct RecordMetadata {
     /// When the record was signed, from the roster's start time.
     pub elapsed_s: u32,
     /// What a grant adds to each of its totals.
@@ -37,7 +37,7 @@ pub struct GrantValue {
     pub repaid_minor: i64,
 }
 
-impl Annex {
+impl RecordMetadata {
     /// Omits the trailing fields that have their default values.
     pub(crate) fn encode(&self, record: &PrivateRecord) -> Vec<u8> {
         let mut bytes = append_parts(encode(&self.elapsed_s), &self.parts_wh);
@@ -55,25 +55,25 @@ impl Annex {
 
     /// `reader` is positioned after `record`.
     pub(crate) fn decode(mut reader: Reader, record: &PrivateRecord) -> Result<Self, DecodeError> {
-        let mut annex = Self { elapsed_s: reader.read_varint()?, ..Self::default() };
+        let mut metadata = Self { elapsed_s: reader.read_varint()?, ..Self::default() };
         match record {
             PrivateRecord::Grant(grant) if grant.kind != GrantKind::Correction => {
-                annex.parts_wh = decode_parts(reader.get_rest(), grant.totals_wh.len())?;
-                reader.read_bytes(append_parts(Vec::new(), &annex.parts_wh).len())?;
+                metadata.parts_wh = decode_parts(reader.get_rest(), grant.totals_wh.len())?;
+                reader.read_bytes(append_parts(Vec::new(), &metadata.parts_wh).len())?;
             }
             PrivateRecord::DriverKey { .. } => {
-                let Ok(member_hash) = reader.read_array() else { return Ok(annex) };
-                annex.member_hash = Some(member_hash).filter(|&hash| hash != [0; _]);
-                annex.is_rotation = reader.read_byte() == Ok(ROTATION_MARKER);
+                let Ok(member_hash) = reader.read_array() else { return Ok(metadata) };
+                metadata.member_hash = Some(member_hash).filter(|&hash| hash != [0; _]);
+                metadata.is_rotation = reader.read_byte() == Ok(ROTATION_MARKER);
             }
             _ => {}
         }
         // A body without a tail ends here, or after one byte of padding.
         if reader.get_rest().len() > 1 {
             let (value, office_data): (_, ByteBuf) = reader.read_value()?;
-            (annex.value, annex.office_data) = (value, office_data.into_vec());
+            (metadata.value, metadata.office_data) = (value, office_data.into_vec());
         }
-        Ok(annex)
+        Ok(metadata)
     }
 }
 
@@ -101,12 +101,12 @@ mod tests {
             let tails = values.into_iter().chain([None]).flat_map(|value| [0, 1, 300].map(|length| (value, length)));
             for (value, data_length) in tails {
                 let (parts_wh, office_data) = (parts_wh.clone(), vec![0; data_length]);
-                let annex = Annex { elapsed_s: 90, parts_wh, member_hash, is_rotation, value, office_data };
+                let metadata = RecordMetadata { elapsed_s: 90, parts_wh, member_hash, is_rotation, value, office_data };
                 for (format, is_urgent) in [(LedgerFormat::BASE, true), (LedgerFormat::VERSION_4, false)] {
-                    let content = RecordContent::new_annexed(0, &record, &annex, format, &network, &key);
+                    let content = RecordContent::new_with_metadata(0, &record, &metadata, format, &network, &key);
                     let content = content.set_urgency(is_urgent, &network, &key);
-                    let expected = Some((record.clone(), Some(annex.clone())));
-                    assert_eq!(content.read_annexed(&network, &key.clone().into()), expected);
+                    let expected = Some((record.clone(), Some(metadata.clone())));
+                    assert_eq!(content.read_with_metadata(&network, &key.clone().into()), expected);
                 }
             }
         }
