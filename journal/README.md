@@ -4,156 +4,156 @@ One file per design decision: the problem, every option with its numbers, and wh
 
 ## Agreement
 
-- [Federated voting per log, not SCP slots](agreement-per-log.md)
-- [One exchange, whoever lies](echo-rule.md)
-- [One exchange: fast quorums, not certificates](one-exchange.md)
-- [Model checking the voting rules](model-checking.md)
-- [What finality waits for](finality-before-citations.md)
-- [The cost of the tally](tally-cost.md)
-- [Wide quorum sets: ignore them until they are needed](wide-quorum-sets.md)
-- [How fast an accusation spreads](accusations.md)
-- [Bounding a flood without a clock](write-budget.md)
-- [One party's fault must stay its own](isolation.md)
-- [Certificates: the rules, and their model](certificates.md)
-- [Transfers from a certified valley](certified-transfers.md)
-- [Successor logs](successor-logs.md)
+- [Federated voting per log, not SCP slots](decisions/agreement/agreement-per-log.md)
+- [One exchange, whoever lies](decisions/agreement/echo-rule.md)
+- [One exchange: fast quorums, not certificates](decisions/agreement/one-exchange.md)
+- [Model checking the voting rules](decisions/agreement/model-checking.md)
+- [What finality waits for](decisions/agreement/finality-before-citations.md)
+- [The cost of the tally](decisions/agreement/tally-cost.md)
+- [Wide quorum sets: ignore them until they are needed](decisions/agreement/wide-quorum-sets.md)
+- [How fast an accusation spreads](decisions/agreement/accusations.md)
+- [Bounding a flood without a clock](decisions/agreement/write-budget.md)
+- [One party's fault must stay its own](decisions/agreement/isolation.md)
+- [Certificates: the rules, and their model](decisions/agreement/certificates.md)
+- [Transfers from a certified valley](decisions/agreement/certified-transfers.md)
+- [Successor logs](decisions/agreement/successor-logs.md)
 
 ## Validators
 
-- [Planning validators per valley](regional-plan.md)
-- [Which quorum sets are the default](quorum-set-search.md)
-- [How `slices check` and `limit` compute their answers](quorum-set-analysis.md)
-- [Changing validators without visiting a charger](changing-validators.md)
-- [Closing a plan](closing-plans.md)
-- [A first plan for a cooperative that is not installed yet](first-plans.md)
-- [Plans without a treasurer](automatic-plans.md)
-- [Alarms come from the age of entries at the office](alarms.md)
-- [Sets that stay on one side of a road](closed-roads.md)
-- [The planner counts on online phones](planner-with-online-contacts.md)
-- [One status per validator, and timeouts that follow the traffic](validator-status.md)
+- [Planning validators per valley](decisions/validators/regional-plan.md)
+- [Which quorum sets are the default](decisions/validators/quorum-set-search.md)
+- [How `slices check` and `limit` compute their answers](decisions/validators/quorum-set-analysis.md)
+- [Changing validators without visiting a charger](decisions/validators/changing-validators.md)
+- [Closing a plan](decisions/validators/closing-plans.md)
+- [A first plan for a cooperative that is not installed yet](decisions/validators/first-plans.md)
+- [Plans without a treasurer](decisions/validators/automatic-plans.md)
+- [Alarms come from the age of entries at the office](decisions/validators/alarms.md)
+- [Sets that stay on one side of a road](decisions/validators/closed-roads.md)
+- [The planner counts on online phones](decisions/validators/planner-with-online-contacts.md)
+- [One status per validator, and timeouts that follow the traffic](decisions/validators/validator-status.md)
 
 ## Gossip and bytes
 
-- [What a phone carries](carry-policy.md)
-- [Gossip for regional quorums](regional-gossip.md)
-- [Sending each valley's statements with its entries](valley-bundles.md)
-- [The order of a download](download-order.md)
-- [What a quiet charger gets first](quiet-chargers.md)
-- [Certificates for chargers that lag](lagging-chargers.md)
-- [Catching up on a year in bounded memory](catch-up.md)
-- [The office relays for online phones](online-phones.md)
-- [Bytes per session](log-encoding.md)
-- [Fewer bytes per session, record, head and statement](fewer-bytes.md)
-- [Entropy coding of entries, top-ups and statements](entropy-coding.md)
-- [Office records in runs](record-runs.md)
-- [A format that can grow](format-growth.md)
-- [Changing the ledger key](ledger-key.md)
-- [Values and payees in office records](record-values.md)
-- [Digests of valleys](valley-digests.md)
-- [Distant valleys](distant-valleys.md)
+- [What a phone carries](decisions/gossip/carry-policy.md)
+- [Gossip for regional quorums](decisions/gossip/regional-gossip.md)
+- [Sending each valley's statements with its entries](decisions/gossip/valley-bundles.md)
+- [The order of a download](decisions/gossip/download-order.md)
+- [What a quiet charger gets first](decisions/gossip/quiet-chargers.md)
+- [Certificates for chargers that lag](decisions/gossip/lagging-chargers.md)
+- [Catching up on a year in bounded memory](decisions/gossip/catch-up.md)
+- [The office relays for online phones](decisions/gossip/online-phones.md)
+- [Bytes per session](decisions/gossip/log-encoding.md)
+- [Fewer bytes per session, record, head and statement](decisions/gossip/fewer-bytes.md)
+- [Entropy coding of entries, top-ups and statements](decisions/gossip/entropy-coding.md)
+- [Office records in runs](decisions/gossip/record-runs.md)
+- [A format that can grow](decisions/gossip/format-growth.md)
+- [Changing the ledger key](decisions/gossip/ledger-key.md)
+- [Values and payees in office records](decisions/gossip/record-values.md)
+- [Digests of valleys](decisions/gossip/valley-digests.md)
+- [Distant valleys](decisions/gossip/distant-valleys.md)
 
 ## Credit
 
-- [Escrow at named chargers](escrow.md)
-- [Where a wallet places its credit](credit-placement.md)
-- [Telling a wallet the state of its account](account-reports.md)
-- [Orders whose result the wallet never gets](repeated-orders.md)
-- [The rescue allowance](rescue-allowance.md)
-- [Sizing rescue allowances](allowance-plan.md)
-- [Letting the office settle advances](settling-advances.md)
-- [One definition of a balance, a debt and a cost](one-balance.md)
-- [Credit moves only when and where the driver expects it](credit-moves-as-expected.md)
-- [Credit for a driver who goes online](online-credit.md)
-- [Unavailable chargers](outages.md)
-- [Tariffs](tariffs.md)
-- [Vouchers](vouchers.md)
+- [Escrow at named chargers](decisions/credit/escrow.md)
+- [Where a wallet places its credit](decisions/credit/credit-placement.md)
+- [Telling a wallet the state of its account](decisions/credit/account-reports.md)
+- [Orders whose result the wallet never gets](decisions/credit/repeated-orders.md)
+- [The rescue allowance](decisions/credit/rescue-allowance.md)
+- [Sizing rescue allowances](decisions/credit/allowance-plan.md)
+- [Letting the office settle advances](decisions/credit/settling-advances.md)
+- [One definition of a balance, a debt and a cost](decisions/credit/one-balance.md)
+- [Credit moves only when and where the driver expects it](decisions/credit/credit-moves-as-expected.md)
+- [Credit for a driver who goes online](decisions/credit/online-credit.md)
+- [Unavailable chargers](decisions/credit/outages.md)
+- [Tariffs](decisions/credit/tariffs.md)
+- [Vouchers](decisions/credit/vouchers.md)
 
 ## The charger
 
-- [One state machine for the charger](charger-state-machine.md)
-- [The charger process](charger-process.md)
-- [Installing a charger exactly once](installation.md)
-- [The node as five parts](node-structure.md)
-- [Identifiers, names and the parts of the replica](layout.md)
-- [Journal, snapshot, archive and guard](storage.md)
-- [Bounding a charger's memory](bounded-state.md)
-- [Making a contact cheap](contact-cost.md)
-- [Carrying releases by phone](release-transport.md)
-- [Installing a release: the old build supervises the new one](release-installation.md)
-- [A charger's CPU time and memory in release 0.3.0](charger-cpu-and-memory.md)
-- [Holding a station to a prepaid amount](station-control.md)
-- [Billing from a meter that cannot be trusted](metering.md)
-- [A log's entries, accounts and votes](log-parts.md)
-- [Valleys that a charger does not apply](valley-states.md)
-- [Valley snapshots and pruning](snapshots-and-pruning.md)
-- [A long pending log caused a snapshot at every commit](pending-entries-and-snapshots.md)
-- [Encrypting the snapshot](snapshot-encryption.md)
-- [Doubt about a station ends the session, at the cooperative's cost](station-doubt.md)
-- [A station's message is reduced while it arrives](large-station-messages.md)
-- [A charger at 18,000 chargers](charger-memory-at-size.md)
-- [Running on ARM boards](arm-boards.md)
-- [How a connector's fault reaches the office](fault-reports.md)
-- [Signed meter values](signed-meter-values.md)
+- [One state machine for the charger](decisions/charger/charger-state-machine.md)
+- [The charger process](decisions/charger/charger-process.md)
+- [Installing a charger exactly once](decisions/charger/installation.md)
+- [The node as five parts](decisions/charger/node-structure.md)
+- [Identifiers, names and the parts of the replica](decisions/charger/layout.md)
+- [Journal, snapshot, archive and guard](decisions/charger/storage.md)
+- [Bounding a charger's memory](decisions/charger/bounded-state.md)
+- [Making a contact cheap](decisions/charger/contact-cost.md)
+- [Carrying releases by phone](decisions/charger/release-transport.md)
+- [Installing a release: the old build supervises the new one](decisions/charger/release-installation.md)
+- [A charger's CPU time and memory in release 0.3.0](decisions/charger/charger-cpu-and-memory.md)
+- [Holding a station to a prepaid amount](decisions/charger/station-control.md)
+- [Billing from a meter that cannot be trusted](decisions/charger/metering.md)
+- [A log's entries, accounts and votes](decisions/charger/log-parts.md)
+- [Valleys that a charger does not apply](decisions/charger/valley-states.md)
+- [Valley snapshots and pruning](decisions/charger/snapshots-and-pruning.md)
+- [A long pending log caused a snapshot at every commit](decisions/charger/pending-entries-and-snapshots.md)
+- [Encrypting the snapshot](decisions/charger/snapshot-encryption.md)
+- [Doubt about a station ends the session, at the cooperative's cost](decisions/charger/station-doubt.md)
+- [A station's message is reduced while it arrives](decisions/charger/large-station-messages.md)
+- [A charger at 18,000 chargers](decisions/charger/charger-memory-at-size.md)
+- [Running on ARM boards](decisions/charger/arm-boards.md)
+- [How a connector's fault reaches the office](decisions/charger/fault-reports.md)
+- [Signed meter values](decisions/charger/signed-meter-values.md)
 
 ## The office
 
-- [Where the office keeps its books](office-books.md)
-- [Books in money](office-money.md)
-- [Which price applies, and which host is paid](prices-and-hosts.md)
-- [Reading bank files and CSV without silent errors](bank-formats.md)
-- [One identity for a bank movement](bank-transaction-identity.md)
-- [Confirmations and projections](confirmations.md)
-- [A console to work in](console.md)
-- [Starting the office with a year of ledger](office-start.md)
-- [Serving 40,000 open apps](open-apps.md)
-- [The mirror and the key in backups](office-mirror.md)
-- [The types of the office and the treasury](office-structure.md)
-- [Record identity after a restore](record-epochs.md)
-- [Charger indexes, names and keys across copies of the office](charger-indexes.md)
-- [Decisions that a restore loses](lost-decisions.md)
-- [Refunds that a restore has lost](lost-refunds.md)
-- [A member's position is a pure function](member-position.md)
-- [A treasurer confirms each CSV format](bank-confirmed-formats.md)
-- [A host's tenure is a range of log positions](host-tenures.md)
-- [An abandoned successor holds no credit](abandoned-successors.md)
-- [No timeout decides a restore](restore-without-timeouts.md)
-- [Encrypted backups that no command changes](encrypted-backups.md)
-- [The mirror holds the booked ledger](ledger-in-the-mirror.md)
-- [Several phones per member](several-phones.md)
-- [The office with 400,000 members](office-at-size.md)
-- [Auditing payouts](payout-audit.md)
+- [Where the office keeps its books](decisions/office/office-books.md)
+- [Books in money](decisions/office/office-money.md)
+- [Which price applies, and which host is paid](decisions/office/prices-and-hosts.md)
+- [Reading bank files and CSV without silent errors](decisions/office/bank-formats.md)
+- [One identity for a bank movement](decisions/office/bank-transaction-identity.md)
+- [Confirmations and projections](decisions/office/confirmations.md)
+- [A console to work in](decisions/office/console.md)
+- [Starting the office with a year of ledger](decisions/office/office-start.md)
+- [Serving 40,000 open apps](decisions/office/open-apps.md)
+- [The mirror and the key in backups](decisions/office/office-mirror.md)
+- [The types of the office and the treasury](decisions/office/office-structure.md)
+- [Record identity after a restore](decisions/office/record-epochs.md)
+- [Charger indexes, names and keys across copies of the office](decisions/office/charger-indexes.md)
+- [Decisions that a restore loses](decisions/office/lost-decisions.md)
+- [Refunds that a restore has lost](decisions/office/lost-refunds.md)
+- [A member's position is a pure function](decisions/office/member-position.md)
+- [A treasurer confirms each CSV format](decisions/office/bank-confirmed-formats.md)
+- [A host's tenure is a range of log positions](decisions/office/host-tenures.md)
+- [An abandoned successor holds no credit](decisions/office/abandoned-successors.md)
+- [No timeout decides a restore](decisions/office/restore-without-timeouts.md)
+- [Encrypted backups that no command changes](decisions/office/encrypted-backups.md)
+- [The mirror holds the booked ledger](decisions/office/ledger-in-the-mirror.md)
+- [Several phones per member](decisions/office/several-phones.md)
+- [The office with 400,000 members](decisions/office/office-at-size.md)
+- [Auditing payouts](decisions/office/payout-audit.md)
 
 ## The app
 
-- [The driver's app](app.md)
-- [The app's link on a real network](app-link.md)
-- [What the app says about sessions and credit](app-promises.md)
-- [Changing the account on a phone](phone-recovery.md)
-- [A change of key needs a recovery code](recovery-code.md)
-- [Languages](languages.md)
+- [The driver's app](decisions/app/app.md)
+- [The app's link on a real network](decisions/app/app-link.md)
+- [What the app says about sessions and credit](decisions/app/app-promises.md)
+- [Changing the account on a phone](decisions/app/phone-recovery.md)
+- [A change of key needs a recovery code](decisions/app/recovery-code.md)
+- [Languages](decisions/app/languages.md)
 
 ## Testing
 
-- [Adversaries](adversaries.md)
-- [A swarm of rare events](rare-event-swarm.md)
-- [Fuzzing](fuzzing.md)
-- [Can the tests fail?](safeguard-removal.md)
-- [Checking the promises from outside](independent-check.md)
-- [Checking promise 6 per log](per-log-check.md)
-- [A receipt behind a gap](cut-receipts.md)
-- [When the ledger stops growing](quiescence.md)
-- [Comparing wallets with the office](wallet-comparison.md)
-- [The baseline](baseline.md)
-- [The cost of the simulator](simulator-cost.md)
-- [Sharing between simulated nodes](simulator-sharing.md)
-- [Replaying on many hosts](cluster.md)
-- [Coordinating a thousand hosts](many-hosts.md)
-- [Cluster runs of release 0.1.0 and its predecessors](cluster-runs-0.1.0.md)
-- [What broke at full size](scale.md)
-- [The large runs of release 0.3.0](release-runs.md)
-- [Where the time goes at full size](where-the-time-goes.md)
-- [The cluster and its check at 18,000 chargers](cluster-at-ten-times-the-size.md)
-- [Runs at three and ten times the size](ten-times-the-size.md)
+- [Adversaries](decisions/testing/adversaries.md)
+- [A swarm of rare events](decisions/testing/rare-event-swarm.md)
+- [Fuzzing](decisions/testing/fuzzing.md)
+- [Can the tests fail?](runs/safeguard-removal.md)
+- [Checking the promises from outside](runs/independent-check.md)
+- [Checking promise 6 per log](decisions/testing/per-log-check.md)
+- [A receipt behind a gap](decisions/testing/cut-receipts.md)
+- [When the ledger stops growing](decisions/testing/quiescence.md)
+- [Comparing wallets with the office](decisions/testing/wallet-comparison.md)
+- [The baseline](runs/baseline.md)
+- [The cost of the simulator](decisions/testing/simulator-cost.md)
+- [Sharing between simulated nodes](decisions/testing/simulator-sharing.md)
+- [Replaying on many hosts](decisions/testing/cluster.md)
+- [Coordinating a thousand hosts](decisions/testing/many-hosts.md)
+- [Cluster runs of release 0.1.0 and its predecessors](runs/cluster-runs-0.1.0.md)
+- [What broke at full size](runs/scale.md)
+- [The large runs of release 0.3.0](runs/release-runs.md)
+- [Where the time goes at full size](runs/where-the-time-goes.md)
+- [The cluster and its check at 18,000 chargers](decisions/testing/cluster-at-ten-times-the-size.md)
+- [Runs at three and ten times the size](runs/ten-times-the-size.md)
 
 ## Bugs
 
@@ -233,7 +233,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A restored backup started on a file system without creation times](binding-without-creation-times.md)
 - [A blocked member's lost desk top-up could not be entered again](blocked-members-desk-top-up.md)
 - [Bugs of the core that have no safe fix](bugs-without-a-fix.md)
-- [Existing tests that the fixes have changed](changed-tests.md)
+- [Existing tests that the fixes have changed](runs/changed-tests.md)
 - [A chargeback before the first price unbalanced the books](chargeback-before-first-price.md)
 - [The next payment does not repay the chargeback of a paid refund](chargeback-of-paid-refund.md)
 - [A charger's name with decomposed accents was not found](charger-name-accents.md)
@@ -266,7 +266,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A cut-off office reported all other validators as silent](cut-off-office-blames-validators.md)
 - [A damaged `stations` register stopped a charger](damaged-stations-register.md)
 - [A stopped mirror with a flipped bit was restored](damaged-stopped-mirror.md)
-- [A declined request was executed after the loss of the data directory](declined-request-after-data-loss.md)
+- [A declined request was executed after the loss of the data directory](decisions/credit/declined-request-after-data-loss.md)
 - [A declined request was executed after a restart](declined-request-replay.md)
 - [A delayed payment was taken after the wallet had checked it](delayed-payment-followed-its-check.md)
 - [A delayed start message gave energy away](delayed-start-message.md)
@@ -334,7 +334,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [Idle validators of 0.3.0 were retired while needed](idle-old-validators-retired.md)
 - [`charger import` as root left files that the service could not open](import-as-root.md)
 - [No import worked from a directory whose name is not UTF-8](import-path-encoding.md)
-- [Two restores gave two chargers one index](index-reservations.md)
+- [Two restores gave two chargers one index](decisions/office/index-reservations.md)
 - [An interrupted change of the mirror left an unused one that passed as current](interrupted-mirror-change.md)
 - [An interrupted plug-in paid twice](interrupted-plug-in-paid-twice.md)
 - [An interrupted `phone init` could not be repeated](interrupted-wallet-creation.md)
@@ -358,7 +358,7 @@ One file each: who found it, its cause, the fix and its cost.
 - [A retirement lost the sales that arrived after it](late-sales.md)
 - [Credit that an abandoned request moved left the balance](late-transfer-left-the-balance.md)
 - [A restore from the mirror forgot convictions, keys and issued identities](ledger-facts-in-the-mirror.md)
-- [Waiting times that never ended](ledger-time.md)
+- [Waiting times that never ended](decisions/office/ledger-time.md)
 - [A session just after midnight had the old rates](ledger-whole-minutes.md)
 - [Three failures of the lifecycle swarm](lifecycle-swarm-seeds.md)
 - [Two faults that no trial can exclude](limits-of-a-trial.md)
@@ -548,5 +548,5 @@ One file each: who found it, its cause, the fix and its cost.
 - [A restart of the office began the wait for new validators again](weakening-time-after-restart.md)
 - [A request after a withdrawal was not executed in time](withdrawn-nonce-reused.md)
 - [A withdrawn release passed its trial](withdrawn-release-passes.md)
-- [An abandoned request and its retry both moved credit](withdrawn-requests.md)
+- [An abandoned request and its retry both moved credit](decisions/credit/withdrawn-requests.md)
 - [Colluding accounts can use up a charger's write budget](write-budget-collusion.md)

@@ -1,6 +1,6 @@
 # A filtered export fails the bank's balance
 
-**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+**Superseded** by [confirmed CSV formats](decisions/office/bank-confirmed-formats.md).
 
 **Found by** a review of the manual, by a model.
 

@@ -1,6 +1,6 @@
 # Rows with other marks for unpaid were credited
 
-**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+**Superseded** by [confirmed CSV formats](decisions/office/bank-confirmed-formats.md).
 
 **Who found it.** An independent test of recent fixes, by a model.
 

@@ -1,6 +1,6 @@
 # A column of classes blocked a CSV import
 
-**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+**Superseded** by [confirmed CSV formats](decisions/office/bank-confirmed-formats.md).
 
 **Found by** an independent test of the fixes, by a model.
 

@@ -1,6 +1,6 @@
 # Pending, debit and foreign rows were credited
 
-**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+**Superseded** by [confirmed CSV formats](decisions/office/bank-confirmed-formats.md).
 
 **Found by** an independent test of imports, by a model.
 

@@ -1,6 +1,6 @@
 # Two rules against false refusals credited wrong rows
 
-**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+**Superseded** by [confirmed CSV formats](decisions/office/bank-confirmed-formats.md).
 
 **Who found it.** An independent test of the fixes, by a model.
 

@@ -1,6 +1,6 @@
 # Unpaid rows and refunds in a list were credited
 
-**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+**Superseded** by [confirmed CSV formats](decisions/office/bank-confirmed-formats.md).
 
 **Who found it.** An independent test of bank files, by a model.
 

@@ -1,6 +1,6 @@
 # An unlisted payment method in a column `paid` refuses a valid file
 
-**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+**Superseded** by [confirmed CSV formats](decisions/office/bank-confirmed-formats.md).
 
 **Who found it.** The author of a fix to CSV imports, a model.
 

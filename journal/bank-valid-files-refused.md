@@ -1,6 +1,6 @@
 # Files with only paid rows were refused
 
-**Superseded** by [confirmed CSV formats](bank-confirmed-formats.md).
+**Superseded** by [confirmed CSV formats](decisions/office/bank-confirmed-formats.md).
 
 **Who found it.** An independent test of recent fixes, by a model.
 

@@ -1,6 +1,6 @@
 # The next payment does not repay the chargeback of a paid refund
 
-**Superseded** by [a member's position](member-position.md), which fixes this.
+**Superseded** by [a member's position](decisions/office/member-position.md), which fixes this.
 
 **Who found it.** An independent test of the operator's tools, by a model.
 

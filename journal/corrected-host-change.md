@@ -1,6 +1,6 @@
 # A corrected host change lost its time in a restore
 
-**Superseded** by [tenures as ranges of log positions](host-tenures.md).
+**Superseded** by [tenures as ranges of log positions](decisions/office/host-tenures.md).
 
 **Found by** an independent test of recent fixes, by a model.
 

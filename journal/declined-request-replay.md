@@ -11,4 +11,4 @@ While it cannot write its log, it keeps the requests instead of declining them.
 
 **Test.** `declined_request_stays_declined_after_a_restart_and_its_repetition_is_executed`.
 
-**Cost.** One write per contact that declines a request. The file is [in the secure directory](declined-request-after-data-loss.md).
+**Cost.** One write per contact that declines a request. The file is [in the secure directory](decisions/credit/declined-request-after-data-loss.md).

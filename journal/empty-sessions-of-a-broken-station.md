@@ -7,7 +7,7 @@
 **Cause.** The connector went on selling, and each empty session added to its driver's deficit.
 
 **Fix.** After 8 empty sessions in a row with a car, the connector reports `faulted` for a time that doubles up to a day, which the office sees as a station fault. The same case now ends after 64 sessions on 8 connectors.
-Forgiving the deficits was rejected: [any limit that time resets](write-budget.md) lets two accounts drain a log. A suspension until a technician ends it was rejected too: 8 cancellations would close a remote site for days.
+Forgiving the deficits was rejected: [any limit that time resets](decisions/agreement/write-budget.md) lets two accounts drain a log. A suspension until a technician ends it was rejected too: 8 cancellations would close a remote site for days.
 
 **Cost.** A repaired station that is not rebooted waits for up to a day. A connector that stays broken still costs one empty session a day, and about 20 after each restart of the charger. Existing deficits stay, until other sales or a top-up.
 

@@ -1,6 +1,6 @@
 # A falling surplus revalued the member's own credit
 
-**Superseded** by [a member's position](member-position.md), which fixes this.
+**Superseded** by [a member's position](decisions/office/member-position.md), which fixes this.
 
 **Who found it.** An independent test of the fixes, by a model.
 

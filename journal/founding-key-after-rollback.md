@@ -8,7 +8,7 @@
 
 **Fix.** A rollback with a reboot equals a reboot, unless a mirror is ahead. So an office that finds itself with neither lease nor mirror notes that for good (`may_be_rolled_back`), and
 issues a founding key only with `--never-issued`. A mirror that is set up afterwards does not clear the note: it is a copy of the rolled-back state.
-A [reservation](index-reservations.md) cannot serve here, because the first founding chargers are installed before any validator runs.
+A [reservation](decisions/office/index-reservations.md) cannot serve here, because the first founding chargers are installed before any validator runs.
 
 **Cost.** An office without a mirror needs `--never-issued` for each founding charger after its first reboot. Its guard has version 4.
 

@@ -1,6 +1,6 @@
 # A later hold hid a repeated host change
 
-**Superseded** by [tenures as ranges of log positions](host-tenures.md).
+**Superseded** by [tenures as ranges of log positions](decisions/office/host-tenures.md).
 
 **Found by** an independent test of recent fixes, by a model.
 

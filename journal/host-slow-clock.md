@@ -1,6 +1,6 @@
 # A charger with a slow clock earned for its former host
 
-**Superseded** by [tenures as ranges of log positions](host-tenures.md).
+**Superseded** by [tenures as ranges of log positions](decisions/office/host-tenures.md).
 
 **Found by** an independent test of the operator's tools, by a model.
 

@@ -1,6 +1,6 @@
 # A lost chargeback that is repeated after 7 days is repaid twice
 
-Superseded by [No timeout decides a restore](restore-without-timeouts.md), which removes the cause.
+Superseded by [No timeout decides a restore](decisions/office/restore-without-timeouts.md), which removes the cause.
 
 **Who found it.** A review of the code, by a model.
 

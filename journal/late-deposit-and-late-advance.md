@@ -1,6 +1,6 @@
 # After a replaced phone, a late deposit repays no late advance (open)
 
-**Superseded** by [a member's position](member-position.md), which fixes this.
+**Superseded** by [a member's position](decisions/office/member-position.md), which fixes this.
 
 **Who found it.** A review of the code, by a model.
 

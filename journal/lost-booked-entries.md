@@ -1,6 +1,6 @@
 # Books wait for good for entries that never return (open)
 
-**Superseded in part:** [the mirror now holds the ledger](ledger-in-the-mirror.md). This remains only if that copy is lost too.
+**Superseded in part:** [the mirror now holds the ledger](decisions/office/ledger-in-the-mirror.md). This remains only if that copy is lost too.
 
 **Who found it.** The fix for [manual plans](manual-plan-without-ledger.md), as its limit.
 

@@ -1,6 +1,6 @@
 # A repeated change of host paid the former host
 
-**Superseded** by [tenures as ranges of log positions](host-tenures.md).
+**Superseded** by [tenures as ranges of log positions](decisions/office/host-tenures.md).
 
 **Found by** an independent test of restores, by a model.
 

@@ -1,10 +1,10 @@
 # Wrong readings that look plausible
 
-Superseded in part by [the rule for doubt](station-doubt.md).
+Superseded in part by [the rule for doubt](decisions/charger/station-doubt.md).
 
 **Who found it.** The random test of meter faults, and a review of its generator, by a model.
 
-**How it showed.** 11 of 900,000 faulty sessions overbilled, with a generator that had been [narrowed](metering.md#what-no-model-can-decide). A falsely reported pause was never stopped.
+**How it showed.** 11 of 900,000 faulty sessions overbilled, with a generator that had been [narrowed](decisions/charger/metering.md#what-no-model-can-decide). A falsely reported pause was never stopped.
 
 **Cause of one kind.** After a start reading of 0, the lifetime register in kWh passed for the energy, although a rejected sample had shown that register in Wh.
 

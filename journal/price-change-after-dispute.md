@@ -1,6 +1,6 @@
 # A price change alters the refund of a disputed advance
 
-**Superseded** by [a member's position](member-position.md), which fixes this.
+**Superseded** by [a member's position](decisions/office/member-position.md), which fixes this.
 
 **Who found it.** An independent test of the fixes, by a model.
 

@@ -1,6 +1,6 @@
 # After a restore, a difference in price repaid a later chargeback
 
-Superseded by [No timeout decides a restore](restore-without-timeouts.md), which removes the cause.
+Superseded by [No timeout decides a restore](decisions/office/restore-without-timeouts.md), which removes the cause.
 
 **Who found it.** An independent test of the [fix for repayments](restore-repeats-repayment.md), by a model.
 

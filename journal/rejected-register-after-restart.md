@@ -1,6 +1,6 @@
 # A restart forgot a rejected register
 
-Superseded in part by [the rule for doubt](station-doubt.md).
+Superseded in part by [the rule for doubt](decisions/charger/station-doubt.md).
 
 **Who found it.** An independent test of earlier fixes, by a model.
 

@@ -1,6 +1,6 @@
 # A repeated payout correction went to the new host
 
-**Superseded** by [tenures as ranges of log positions](host-tenures.md).
+**Superseded** by [tenures as ranges of log positions](decisions/office/host-tenures.md).
 
 **Who found it.** An independent test of restores, by a model.
 

@@ -1,6 +1,6 @@
 # A restore on a former machine awaited no grants
 
-Superseded by [No timeout decides a restore](restore-without-timeouts.md), which removes the cause.
+Superseded by [No timeout decides a restore](decisions/office/restore-without-timeouts.md), which removes the cause.
 
 **Who found it.** An independent test of restores, by a model.
 

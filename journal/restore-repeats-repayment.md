@@ -1,6 +1,6 @@
 # A debt was repaid twice after a restore
 
-Superseded by [No timeout decides a restore](restore-without-timeouts.md), which removes the cause.
+Superseded by [No timeout decides a restore](decisions/office/restore-without-timeouts.md), which removes the cause.
 
 **Who found it.** Two independent tests of restores, by models.
 

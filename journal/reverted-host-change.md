@@ -1,6 +1,6 @@
 # A new host change took the time of a reverted one
 
-**Superseded** by [tenures as ranges of log positions](host-tenures.md).
+**Superseded** by [tenures as ranges of log positions](decisions/office/host-tenures.md).
 
 **Found by** a model's review of `lost-host-change.md`.
 

@@ -1,6 +1,6 @@
 # A second restore on one machine awaited no grants
 
-Superseded by [No timeout decides a restore](restore-without-timeouts.md), which removes the cause.
+Superseded by [No timeout decides a restore](decisions/office/restore-without-timeouts.md), which removes the cause.
 
 **Found by** a model that looked for the cause of `reverted-clock-step.md` elsewhere.
 

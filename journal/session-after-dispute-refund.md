@@ -1,6 +1,6 @@
 # The refund of a dispute ignored later sessions
 
-**Superseded** by [a member's position](member-position.md), which fixes this.
+**Superseded** by [a member's position](decisions/office/member-position.md), which fixes this.
 
 **Who found it.** The fix for [forfeits](session-after-forfeit.md), as its limit.
 

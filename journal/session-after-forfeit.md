@@ -1,6 +1,6 @@
 # A refund paid a forfeit that a later session had used
 
-**Superseded** by [a member's position](member-position.md), which fixes this.
+**Superseded** by [a member's position](decisions/office/member-position.md), which fixes this.
 
 **Who found it.** An independent test of the fixes, by a model.
 

@@ -1,6 +1,6 @@
 # A session that arrived after the refund was a loss
 
-**Superseded** by [a member's position](member-position.md), which fixes this.
+**Superseded** by [a member's position](decisions/office/member-position.md), which fixes this.
 
 **Who found it.** A review of the code, by a model.
 

@@ -6,7 +6,7 @@
 of 6 of 9, but after three losses their credit was never replaced.
 
 **Cause.** The slack covered only the quorum of the newest plan, and ignored thefts. Under an echo rule a replacement needs 7 of 9 stopped
-validators, which [cannot be lowered](echo-rule.md).
+validators, which [cannot be lowered](decisions/agreement/echo-rule.md).
 
 **Fix.** The slack is the least over all sets that a log needs, at both thresholds, without stolen, retiring and outdated validators. An
 alarm names each stopped charger whose credit waits for too few validators.

@@ -1,6 +1,6 @@
 # A status without a timestamp let a lapsed payment start the next car
 
-Superseded in part by [the rule for doubt](station-doubt.md).
+Superseded in part by [the rule for doubt](decisions/charger/station-doubt.md).
 
 **Who found it.** The author of an earlier fix, a model.
 

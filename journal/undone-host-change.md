@@ -1,6 +1,6 @@
 # A repeated host change took the time of one that was undone
 
-**Superseded** by [tenures as ranges of log positions](host-tenures.md).
+**Superseded** by [tenures as ranges of log positions](decisions/office/host-tenures.md).
 
 **Who found it.** An independent test of restores, by a model.
 

@@ -1,6 +1,6 @@
 # A car that paused in an outage was stopped as frozen
 
-Superseded in part by [the rule for doubt](station-doubt.md).
+Superseded in part by [the rule for doubt](decisions/charger/station-doubt.md).
 
 **Who found it.** An independent test of outages, by a model.
 
