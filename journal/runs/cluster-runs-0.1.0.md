@@ -22,7 +22,7 @@ Seed 3, which was never tuned on, at commit `ac6ef3c`: one run on 28 machines of
 
 ### 128 machines, one of them destroyed
 
-Seed 2 at the earlier commit `9569f1f`, with `--host-loss-timeout 75`: one run on 127 machines of 4 cores and 16 GB and one of 8 cores, in 17 minutes. The commit before it failed on this same seed ([`journal/scale.md`](scale.md)), so the seed is not held out. Its charger processes were larger than today's ([`journal/wide-quorum-sets.md`](../decisions/agreement/wide-quorum-sets.md)).
+Seed 2 at the earlier commit `9569f1f`, with `--host-loss-timeout 75`: one run on 127 machines of 4 cores and 16 GB and one of 8 cores, in 17 minutes. The commit before it failed on this same seed ([`journal/runs/scale.md`](scale.md)), so the seed is not held out. Its charger processes were larger than today's ([`journal/decisions/agreement/wide-quorum-sets.md`](../decisions/agreement/wide-quorum-sets.md)).
 
 On top of the scenario's faults, each at a peak of traffic:
 

@@ -24,7 +24,7 @@ The memory growth was seen first, and misread. A charger that ran at 331 MB took
 | Follow it only after finality has stalled | On paper: it needs a timer, and a forked log always looks stalled |
 | Follow it with the priority of relayed interest, two pending statements and no group witnesses | Chosen. Statements fell to 113 kB per download, and finality and `check` as in the table |
 
-What remained then, and is taken up in `wide-quorum-sets.md`:
+What remained then, and is taken up in [`wide-quorum-sets.md`](../decisions/agreement/wide-quorum-sets.md):
 
 - A liar that names 64 outside chargers still gets full priority for them. No adversary tries it, and 64 was not tuned: it is above the size of any planned set.
 - A starved charger drops relayed interest, so it does not hear from peripheral members. That matters only if its other quorums have fallen silent.
@@ -41,7 +41,7 @@ First trace day, 32 machines of 4 cores, wallets on disk, one run each on the sa
 | With registers, early turn ends, the phone limit, and one sync per flood | 2,995 | 62 ms |
 | The same, with the allocator's default purge delay | 3,066 | 61 ms |
 
-The four changes were measured together, along with new encodings; only the registers have figures of their own (`storage.md`). The flooder's host had been slow because each of the 256 entries of a flood was made durable singly.
+The four changes were measured together, along with new encodings; only the registers have figures of their own ([`storage.md`](../decisions/charger/storage.md)). The flooder's host had been slow because each of the 256 entries of a flood was made durable singly.
 
 The next limit appears to be the office, which takes top-ups one at a time, each with a round trip and the phone's own planning inside its turn. With 5,400 chargers, the first day took 93 s against 40 s, with three times the top-ups, an equally busy busiest charger, and an idle share of 78% on the first machine. On 979 machines days 1 and 2 took equally long, although day 2 moves about ten times the bytes. It was not removed: sending requests ahead of their turn needs workers that may block, and it limits only the replay.
 
@@ -59,7 +59,7 @@ Nothing broke before the window. `prepare` took 58 CPU-minutes, most of it the s
 
 ## The first run
 
-Commit `d213c12`, on machines of 3 cores and 12 GB, with wallets on tmpfs. 264 chargers ended one entry short (`quiescence.md`), and one with 16 contacts had fewer than half of the entries. That charger, C0979, stood on the destroyed machine in both later runs, so they do not show whether it would now catch up.
+Commit `d213c12`, on machines of 3 cores and 12 GB, with wallets on tmpfs. 264 chargers ended one entry short ([`quiescence.md`](../decisions/testing/quiescence.md)), and one with 16 contacts had fewer than half of the entries. That charger, C0979, stood on the destroyed machine in both later runs, so they do not show whether it would now catch up.
 
 ### The replay is bound by one charger's latency
 
@@ -70,7 +70,7 @@ So the speed is one over the time of a contact at that charger, and that time is
 | Option | Verdict |
 | --- | --- |
 | Wallets on tmpfs | Used for the large runs. Real phones share no disk with a charger. The price: a power loss then tests the chargers' disks only. |
-| Guards as two slots overwritten in turn | Estimated at 0.8 ms instead of 5.1, for twice the bytes. Built later, with a pointer (`storage.md`). |
+| Guards as two slots overwritten in turn | Estimated at 0.8 ms instead of 5.1, for twice the bytes. Built later, with a pointer ([`storage.md`](../decisions/charger/storage.md)). |
 | Several contacts at one charger at once | The product allows it, but the replay would no longer equal `sim`. |
 
 ### The office signed one record at a time
@@ -82,7 +82,7 @@ Each conviction brings a replacement grant for every driver with credit at that 
 `medium-faults` had predicted 1.1 times the limit. The run gave 1.29 / 2.46, with full downloads from day 6 to day 12. The average download was 747 kB of entries, 269 kB of statements and 218 kB of records.
 
 - **Records.** That is 15.7 MB per phone, for 4.5 MB of records. A phone keeps 1.5 MB, which is every record of `medium` but three days of `full`. Chargers offered it the evicted ones as news, and those evicted the newer ones. A phone now counts everything as old as an evicted record as known, and a charger that waits for a record counts as lagging. Scaling the window by a sixth had hidden this, because the phone's cache was not scaled.
-- **Statements.** Forged interest made every charger a publisher (`carry-policy.md`).
+- **Statements.** Forged interest made every charger a publisher ([`carry-policy.md`](../decisions/gossip/carry-policy.md)).
 - **Floods.** 13 flooders wrote 558,215 times.
 
 The first two were then fixed. With the fix for records, the first 6.5 days of `full` seed 2 in `sim` downloaded 0.8 times the existing records per phone, against 4.5 times in the whole 24-day run before it. Without faults, `sim` was at 1.03 even with the record churn.
@@ -91,7 +91,7 @@ The first two were then fixed. With the fix for records, the first 6.5 days of `
 
 Machines had 12 GB for up to 18 chargers and 483 phones. Use passed 10 GB by trace day 11 and kept rising in the drain. One machine was lost near trace hour 370, most likely to memory, and 89 hosts were then killed and restarted to empty their relay caches. Chargers were at 200 to 270 MB by day 5, and the phones' process at 2 to 3 GB.
 
-The growth was not profiled. Two causes have been removed since: a flooder's forged interest made every party keep a statement of every charger (`carry-policy.md`), and snapshots were built whole in memory (`contact-cost.md`).
+The growth was not profiled. Two causes have been removed since: a flooder's forged interest made every party keep a statement of every charger ([`carry-policy.md`](../decisions/gossip/carry-policy.md)), and snapshots were built whole in memory ([`contact-cost.md`](../decisions/charger/contact-cost.md)).
 
 ### Headroom
 

@@ -41,7 +41,7 @@ the counts and the counterexamples. The origin signs the logs `a`, `b`, `aa` and
 
 Seeded random runs use 4 to 8 nodes with unequal nested slices, up to 2 liars and logs of up to 3 entries: 4,000 by default and 300,000 in the large run, of which 34,409
 finalize against a node's own vote. The lane arithmetic is compared with enumeration of node sets on 2,000 quorum sets and 1,000 federations.
-The checks of the fast path are in `one-exchange.md`.
+The checks of the fast path are in [`one-exchange.md`](one-exchange.md).
 
 ## The checks can fail
 

@@ -32,7 +32,7 @@ are in their guards. There is no new message, nothing more to store, and when to
 `check_one_exchange` checks the preconditions: the backbone's members share one set; it names no node twice; `n / 2 < t <= (2n + 1) / 3` at every level; and every other node has that set, or requires it
 together with non-backbone nodes. Nodes of the last kind keep two exchanges.
 
-| Check (method in `model-checking.md`; every step may forget all received statements) | Result |
+| Check (method in [`model-checking.md`](model-checking.md); every step may forget all received statements) | Result |
 | --- | --- |
 | 3 of 4, fast threshold 4, one liar, forks at either position | No violation in 145,384 states (245,532 in the large run) |
 | The same with a node outside the backbone, logs of one entry | No violation in 62,976 states |

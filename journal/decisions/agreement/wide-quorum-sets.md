@@ -2,7 +2,7 @@
 
 **Decision.** A charger follows a wide quorum set only after five daily checks have shown that a log waits for nothing else.
 
-**Problem.** One backbone liar declared a quorum set of 1,024 chargers (`scale.md`). The first fix followed all of them with a low priority. On `full-faults` 2 the median charger process then had 198 to 265 MB on day 24, depending on the machine, and grew by 5 MB a day. `sim` was stopped at 99 GB. The fix also left a gap in promise 6 (`independent-check.md`).
+**Problem.** One backbone liar declared a quorum set of 1,024 chargers ([`scale.md`](../../runs/scale.md)). The first fix followed all of them with a low priority. On `full-faults` 2 the median charger process then had 198 to 265 MB on day 24, depending on the machine, and grew by 5 MB a day. `sim` was stopped at 99 GB. The fix also left a gap in promise 6 ([`independent-check.md`](../../runs/independent-check.md)).
 
 A statement takes about 25 kB in memory at full size, and a member's verified lengths 15 kB. So a thousand members with two statements each cost 65 MB, before their witnesses. That is arithmetic: the old build was not profiled.
 
@@ -19,7 +19,7 @@ A statement takes about 25 kB in memory at full size, and a member's verified le
 
 The chosen rule computes the quorum twice over the core members: as it is, and assuming that every wide set is satisfied. Where the second is longer, only a wide set is in the way. Those lengths are stored as a checkpoint. If the core has not reached them at five daily checks, the charger follows the wide sets, until it has.
 
-`scale.md` had rejected this on paper, because "a forked log always looks stalled". Votes on a stopped log are therefore left out, and only its accepts count.
+[`scale.md`](../../runs/scale.md) had rejected this on paper, because "a forked log always looks stalled". Votes on a stopped log are therefore left out, and only its accepts count.
 
 A cut-off valley cannot tell its frozen statements from a silent member, and may stall by mistake. That costs what the earlier design cost all the time, and ends at the first check after the road opens.
 

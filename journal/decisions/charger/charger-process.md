@@ -8,7 +8,7 @@ by argument, and checked by the tests in `crates/cli/tests/processes`; no altern
 
 | Problem | Chosen | Rejected |
 | --- | --- | --- |
-| Several phones, one node | A thread per connection, and a fair mutex that is held for at most 32 kB of input and never during socket I/O. Sales pass queued gossip (`contact-cost.md`) | An async runtime: the work under the lock blocks on fsync anyway |
+| Several phones, one node | A thread per connection, and a fair mutex that is held for at most 32 kB of input and never during socket I/O. Sales pass queued gossip ([`contact-cost.md`](contact-cost.md)) | An async runtime: the work under the lock blocks on fsync anyway |
 | Too many connections | Close the oldest | Refusing the newest lets 32 stalled phones block payments for 30 s |
 | A failed write or a panic | Keep the mutex locked and exit | Unlocking lets the station thread start a session that is only in memory |
 | Status while running | A Unix socket in the data directory | A status file wears the flash. Reading the disk misses statements and stations, which exist only in memory. |

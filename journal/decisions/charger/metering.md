@@ -59,7 +59,7 @@ pays 40. In general a wrong value inside the plausible range is a correct meter'
 The generator was narrowed for this reason while the model was written, so the counts above are not all comparable. It
 omits a small spike as the last value before a fall, offsets below 100 kWh, a factor of 1,000 on a register below 100 Wh,
 and a session counter that survives a reset. Its bound also allows for the energy that a reset from a small value erases.
-A [second generator](../../plausible-wrong-readings.md) has the omitted cases.
+A [second generator](../../bugs/stations.md#wrong-readings-that-look-plausible) has the omitted cases.
 
 ## The 23 failing seeds of release 0.2.0
 
@@ -78,7 +78,7 @@ coincidences, was wrong for 11.
 
 *Ambiguous* is computed in `correct_meter.rs`, without the model: a register within the rating's tolerance, reset at most
 once, connects the first reading with the last and measures at least the bill. Other samples count as faults, which
-the model must tolerate anyway. 461303 has [since been fixed](../../plausible-wrong-readings.md). The rules were written on these seeds, and no others have been run since.
+the model must tolerate anyway. 461303 has [since been fixed](../../bugs/stations.md#wrong-readings-that-look-plausible). The rules were written on these seeds, and no others have been run since.
 
 ## Samples that name a transaction
 

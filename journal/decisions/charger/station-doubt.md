@@ -5,7 +5,7 @@ the rest returns. The charger no longer infers a reading's unit, the length of a
 unreported pause began. Billing assumes a correct meter and a commissioned station. Nothing here was measured on hardware.
 
 **Problem.** Six known issues had one cause: a correct and a faulty station send the same messages. Each inference that chose
-between them exposed the next bug, and two [gave energy away](../../unqueued-pause.md).
+between them exposed the next bug, and two [gave energy away](../../bugs/stations.md#a-car-that-paused-in-an-outage-was-stopped-as-frozen).
 
 ## Units
 

@@ -31,7 +31,7 @@ An append-only guard would write less still. It was rejected because a flipped b
 | Two mirrored copies | Not built | Twice the bytes, and a read must repair the second copy before anyone acts on the first |
 | Two slots and a pointer, each overwritten and synced | 0.55 to 1.8 | Chosen: 3 to 4 times faster on each machine, for 17 more bytes |
 
-Damage to the pointer or to the current slot is an error, as it was for a replaced file ([later](../../torn-pointer.md) only to the slot). There are two prices. The pointer's sector must survive a power loss as old or new; if a device tears it, the guard is unreadable, though never old. And every value stays on disk twice: with 5,400 chargers the secure directory took 240 kB for a guard of under 128 kB. The simulator's disk models a register as an atomic write, so the slots are tested only on real files and by the cluster's power losses.
+Damage to the pointer or to the current slot is an error, as it was for a replaced file ([later](../../bugs/storage.md#a-torn-pointer-ended-a-charger) only to the slot). There are two prices. The pointer's sector must survive a power loss as old or new; if a device tears it, the guard is unreadable, though never old. And every value stays on disk twice: with 5,400 chargers the secure directory took 240 kB for a guard of under 128 kB. The simulator's disk models a register as an atomic write, so the slots are tested only on real files and by the cluster's power losses.
 
 **The index is a radix tree in the archive,** with 64 slots per page and only the last page of each level in memory. Back-pointers between blocks would cost a read per block to reach an old one, and do not fit records, which arrive out of order. Pages need no repair of their own: each item is checked when it is read, so a bad page is damage to the items below it.
 

@@ -130,7 +130,7 @@ the variance correction 0.05 on `medium`, and a finer grid 0.01. Pricing bytes i
 - **Bytes do not buy it.** Seed 3 reaches 85.84% at a price of 2, and 85.95% at 1, for 13 final bytes per session.
 - **Transfers are too slow.** With 50 h instead of 72 h, and the policy unchanged, seed 3 reaches 85.80%. Most demand falls within one transfer time of a top-up.
 
-Requests whose signature is dropped once final were built afterwards (`carry-policy.md`). The price was not lowered: even 1 Wh leaves seed 3 below 86%, and the quietest charger of `closure` 3 has no bytes to spare. Requests that travel on phones outside the ledger were not built.
+Requests whose signature is dropped once final were built afterwards ([`carry-policy.md`](../gossip/carry-policy.md)). The price was not lowered: even 1 Wh leaves seed 3 below 86%, and the quietest charger of `closure` 3 has no bytes to spare. Requests that travel on phones outside the ledger were not built.
 
 With the whole trace, `cowbridge sim` then served 86.60 / 85.61 / 86.44 / 86.15% of `uneven` seeds 2 to 5, and 94.65 / 94.53 / 94.63% of `medium` 2 to 4. The time to finality is lower than with the first design, but the encodings changed at the same time.
 

@@ -1,6 +1,6 @@
 # A declined request was executed after the loss of the data directory
 
-**Who found it.** The author of [an earlier fix](../../declined-request-replay.md), a model.
+**Who found it.** The author of [an earlier fix](../../bugs/credit.md#a-declined-request-was-executed-after-a-restart), a model.
 
 **How it showed.** A source without escrow declined a request. After a top-up it lost its data directory, received the request again, and moved 20 kWh that the driver no longer asked for.
 

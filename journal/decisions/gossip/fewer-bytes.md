@@ -38,7 +38,7 @@ Bytes per section of 19 logs, in 68 flights of `low-traffic`:
 - **Wrong guess: the frontiers are the cost.** 38% of them repeat an earlier one of the flight, and their entropy against the nearest one is 17 B. A second coder
   beside that of wire version 2 would gain 4%.
 - **The votes' digest was redundant.** Outside the singles, all of a validator's claims lie on one branch, and in every sampled section each vote was at most its echo.
-  The price is that such votes count only once the echoed entries are held. A proof needs the entries from the vote to the echo, so it has an attestation of its own, and a [limit](../../double-votes.md).
+  The price is that such votes count only once the echoed entries are held. A proof needs the entries from the vote to the echo, so it has an attestation of its own, and a [limit](../agreement/double-votes.md).
 - **The accepts' digest is redundant in the same way, and stays.** It is the one that a lagging charger can verify, and the one that an undiscovered fork leaves intact.
 - **Digests of 12 bytes** would save 8 B more. A liar could then back two branches with one statement after 2^48 hashes, and leave no proof. Rejected.
 - **Votes only while the fast path stalls** would save 7 B, for a timeout on the slow path, which `closure` depends on. Not built.

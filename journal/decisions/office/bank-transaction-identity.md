@@ -58,8 +58,8 @@ The cost is a clerk's decision when one payer sends one amount twice on one day,
 ## Limits
 
 - Two payments that are equal in every field count as one if nothing shows that the bank
-  [reuses references](../../bank-equal-payments-in-two-files.md). That is exactly how a repeated download looks.
-- Entries that one file lists singly and another as a bare total are matched only by [the sum of their day](../../bank-bare-totals.md).
+  [reuses references](../../bugs/bank.md#two-equal-payments-in-two-notifications). That is exactly how a repeated download looks.
+- Entries that one file lists singly and another as a bare total are matched only by [the sum of their day](../../bugs/bank.md#a-bare-total-failed-the-banks-balance).
 - A CSV export that is filtered, or mapped by its value date beside camt statements, shows a difference of balances.
 
 ## Test

@@ -5,8 +5,8 @@ one, the office takes the first sale that is dated after the import, and refuses
 doubt that charger's clock. Handovers, positions, reassignments and payout corrections are signed events, and a charger's tenures are
 a function of their set. A sale with an impossible date withholds its charger's payout.
 
-This supersedes [the slow clock](../../host-slow-clock.md), [the lost change](../../lost-host-change.md) and its four follow-ups, and
-[the repeated correction](../../repeated-payout-correction.md).
+This supersedes [the slow clock](../../bugs/books.md#a-charger-with-a-slow-clock-earned-for-its-former-host), [the lost change](../../bugs/restore.md#a-repeated-change-of-host-paid-the-former-host) and its four follow-ups, and
+[the repeated correction](../../bugs/books.md#a-repeated-payout-correction-went-to-the-new-host).
 
 ## Problem
 
@@ -25,14 +25,14 @@ handover can read the log's length.
 | End the tenure at what the office holds | No clock, but the last one to three days of sales always go to the wrong host |
 | Hold the payout until a position is entered | Exact, but each handover would then need a visit, although nearly all clocks are right |
 | Wait for an entry that cites the handover's record | Needs a ledger format, and bounds the position only from above, by days |
-| Correct dates by the reported clock offset | [One anonymous phone moves money](../../host-visitor-clock.md) |
+| Correct dates by the reported clock offset | [One anonymous phone moves money](../../bugs/books.md#a-phones-wrong-clock-moved-sales-to-another-host) |
 | **Estimate by date, and ask for a reading if the reported offset would change the estimate** | Chosen. A lying phone costs one form per handover |
 
 The doubt blocks the close, as an undecided late sale does. Withholding the payout instead would have frozen the
 estimate in a closed period's statements, and needed transfers between hosts to undo it.
 
 The minute of the import is not treated as a doubt. It stays with the former host, except over a direct connection, as
-[before](../../host-change-minute.md): the time of an import is itself no closer to the handover than that.
+[before](../../bugs/books.md#a-session-just-before-a-host-change-was-paid-to-the-new-host): the time of an import is itself no closer to the handover than that.
 
 ## Restores
 

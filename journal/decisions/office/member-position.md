@@ -2,7 +2,7 @@
 
 **Decision.** `compute_position` derives a member's credit, receivable and refunds from records, final entries and decisions, in canonical order. Triggers mark the members whose inputs change, and the end of each transaction posts their differences in the open period. Closed periods and paid refunds are inputs.
 
-This supersedes the fixes in [falling-surplus](../../falling-surplus.md), [session-after-refund](../../session-after-refund.md), [session-after-forfeit](../../session-after-forfeit.md) and [session-after-dispute-refund](../../session-after-dispute-refund.md), and closes [price-change-after-dispute](../../price-change-after-dispute.md), [chargeback-of-paid-refund](../../chargeback-of-paid-refund.md) and [late-deposit-and-late-advance](../../late-deposit-and-late-advance.md).
+This supersedes the fixes in [falling-surplus](../../bugs/books.md#a-falling-surplus-revalued-the-members-own-credit), [session-after-refund](../../bugs/books.md#a-session-that-arrived-after-the-refund-was-a-loss), [session-after-forfeit](../../bugs/books.md#a-refund-paid-a-forfeit-that-a-later-session-had-used) and [session-after-dispute-refund](../../bugs/books.md#the-refund-of-a-dispute-ignored-later-sessions), and closes [price-change-after-dispute](../../bugs/books.md#a-price-change-alters-the-refund-of-a-disputed-advance), [chargeback-of-paid-refund](../../bugs/books.md#the-next-payment-does-not-repay-the-chargeback-of-a-paid-refund) and [late-deposit-and-late-advance](../../bugs/credit.md#after-a-replaced-phone-a-late-deposit-repays-no-late-advance-open).
 
 ## Problem
 

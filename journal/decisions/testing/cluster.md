@@ -1,7 +1,7 @@
 # Replaying on many hosts
 
 **Decision.** A charger's host announces turns in UDP datagrams that give state, and each phone's host runs its contact.
-`many-hosts.md` has the heartbeats.
+[`many-hosts.md`](many-hosts.md) has the heartbeats.
 
 **Problem.** A replay has one order per charger and one per driver. Hosts must keep both without a coordinator, while
 some of them restart, pause, are cut off or disappear. Only the chosen design was built; the alternatives were rejected
@@ -34,7 +34,7 @@ finality was 1.05 (p50) and 1.02 (p99) of the limit. SIGKILL keeps the page cach
 
 ## Where the time goes
 
-On `small`, with atomic replaces; `scale.md` has what replaced them. On the shared disk a contact took 40 ms, and on tmpfs 5.9 ms, so the disk accounts for
+On `small`, with atomic replaces; [`scale.md`](../../runs/scale.md) has what replaced them. On the shared disk a contact took 40 ms, and on tmpfs 5.9 ms, so the disk accounts for
 most of it; the journal's own fsync is 2.9 ms of the 40. On tmpfs the run used 8 of its 10 cores.
 
 ## The production service, and overlapping contacts

@@ -23,7 +23,7 @@ continued from the corpus of earlier ones.
 | `charger_contact` | Up to 12 contacts with restarts and disk rollbacks; no honest charger is convicted or halts, no finality is reversed | 5 | 174,000 |
 | `phone_contact` | Up to 8 contacts with restarts; no payment authorizes more than was requested, no honest charger is shunned | 3 | 121,000 |
 
-No run found a crash or a broken promise. No input took a second, and no process exceeded 61 MB. The bugs in `safeguard-removal.md`
+No run found a crash or a broken promise. No input took a second, and no process exceeded 61 MB. The bugs in [`safeguard-removal.md`](../../runs/safeguard-removal.md)
 came from reading and from directed tests: most of them need a second honest party or a failing write, which these targets lack.
 
 After entries were bit-packed, statements coded against each other and records sent in runs, four targets ran again at commit `630dad5`,

@@ -3,7 +3,7 @@
 **Decision.** A host sends heartbeats to the first host and to the hosts of its next events, 64 at most. The first host sets the horizon
 and names the lost hosts. `prepare` writes one share of the scenario per host.
 
-**Problem.** On 1,000 machines, heartbeats between all pairs were a million datagrams a second, and 21 machines lost links (`scale.md`). Each
+**Problem.** On 1,000 machines, heartbeats between all pairs were a million datagrams a second, and 21 machines lost links ([`scale.md`](../../runs/scale.md)). Each
 host loaded all 2.9 million events, and a lost host idled the others for 180 s. On that network, the first packet to a peer after half a
 minute of silence can take seconds.
 

@@ -39,7 +39,7 @@ mattered:
 - After ten days without contacts, everyone is overdue. So silence is judged as of the last contact, and for a blocking set as
   of the third-last one.
 
-If the office's own valley is cut off, all validators outside it are silent, truly but uselessly. That case has [its own alarm](../../cut-off-office-blames-validators.md).
+If the office's own valley is cut off, all validators outside it are silent, truly but uselessly. That case has [its own alarm](../../bugs/validators.md#a-cut-off-office-reported-all-other-validators-as-silent).
 
 ## Reports
 

@@ -9,7 +9,7 @@ to 10, because it always cut off the last four days (P5).
 
 ## The planner
 
-The search of `regional-plan.md` trusts its input. Three accomplices who claim to tour 32 quiet liars every two hours put more than 16 of them into a set.
+The search of [`regional-plan.md`](regional-plan.md) trusts its input. Three accomplices who claim to tour 32 quiet liars every two hours put more than 16 of them into a set.
 A driver counts once per charger and must authorize a payment, so a rank by distinct drivers costs the liars one member per step. That planner chose none of the 32.
 Liars with as many accomplices as a busy charger has customers still get in.
 

@@ -48,7 +48,7 @@ lies, the restored office sees exactly what it would if A did not exist. It must
 whether A exists, can override that. Ordering the two starts by acknowledgements in the chargers' logs would spare the treasurer the phones, but not A. It is not built.
 
 Two things remain the treasurer's word, as they must: `validators start`, and that no key is issued twice. A reboot without a mirror counts as a
-[rollback](../../second-first-plan-after-rollback.md). After two starts the lowest plan stands, so all chargers end with the same terms.
+[rollback](../../bugs/validators.md#a-rolled-back-office-signed-a-second-first-plan). After two starts the lowest plan stands, so all chargers end with the same terms.
 
 Validity does not depend on these records: a log may cite any plan after the one in its enrolment. Only its terms do.
 

@@ -54,4 +54,4 @@ Two other geographies, generated after the last change:
 
 The floor on `full` 2 is 27.6 / 48.3 and the limit 48.3 / 69.2. An entry must reach five valleys, and the slowest of their votes must reach the observer.
 Four cannot do at this tolerance, and the choice among the five is exhausted. With the same sets, finality on an ordinary quorum of votes would give
-43.4 / 63.6, but can leave ledgers different (`one-exchange.md`). The rest is the price of tolerating a whole valley.
+43.4 / 63.6, but can leave ledgers different ([`one-exchange.md`](../agreement/one-exchange.md)). The rest is the price of tolerating a whole valley.

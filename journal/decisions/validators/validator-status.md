@@ -24,7 +24,7 @@ The factors were chosen on paper. A liar can stretch its own timeout by signing 
 
 | Stall | Remedy |
 | --- | --- |
-| A new log starts under validators whose destruction is not reported yet | [It waits for their signatures](../../successor-under-reported-validators.md) |
+| A new log starts under validators whose destruction is not reported yet | [It waits for their signatures](../../bugs/validators.md#a-successor-started-under-validators-that-were-reported-destroyed) |
 | A key change excludes a retired validator that a plan of uninstalled chargers needs | Such a set counts as one that can still decide |
 | New validators refuse a plan | The alarm names their owners. Only validators sign statements, so prevention would need a new operation in the logs |
 | A restore has lost a plan or a retirement | Nothing at the office shows it. The alarm follows from the symptom, and the log is abandoned |
