@@ -102,7 +102,7 @@ never voted on a log again, and a successor finalized nothing. The windows were 
 **Cause.** A charger offers an update for 96 hours, and phones called evicted records known. They requested older data only for a visited charger
 that reported a lag, and the lag counts accepted entries, so it is 0 just when finality is blocked. Nothing told a first-time visitor what to bring.
 
-**Fix.** `docs/architecture.md` has the rules, under "Old data".
+**Fix.** `docs/reference/gossip.md` has the rules, under "Old data".
 
 - A phone requests what any visited charger lacked, evicted or not, and logs of which it has nothing. A charger continues a phone's tip of an idle log.
 - A phone reports its last charger's *shortfall* to the next one, which asks its own visitors to fetch it.

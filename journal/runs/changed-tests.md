@@ -243,7 +243,7 @@ None has a sleep, a fixed port, or a variable or file that `.ci/run` lacks. The 
 
 | Promise | Change |
 | --- | --- |
-| A phone stores a receipt's entries before the receipt | With full storage the app now stores the receipt without them. `docs/app.md` says so, and promise 1 has since got that condition |
+| A phone stores a receipt's entries before the receipt | With full storage the app now stores the receipt without them. `docs/reference/app.md` says so, and promise 1 has since got that condition |
 | A payment list can be corrected or extended | Without `transaction_id` or `date`, its earlier rows wait for a clerk |
 | A CSV file that was accepted stays so | Not with an empty status beside confirmed rows, a refund in a list, scientific notation, or another account's IBAN in the title rows |
 | `resume` releases undated payments of the last day | They wait up to 7 days after a reboot or on a new machine. So do all old payments if the office has not run on that machine for an hour |
@@ -319,7 +319,7 @@ Under load, the allowance run failed in 3 of 6 runs of release 0.4.0. A deposit 
 
 | Tests | Verdict |
 | --- | --- |
-| `sale_in_the_minute_of_a_host_change_*` | **Weaker.** `position_divides_the_minute_of_a_host_change` passes `first_entry`, which the old test did not. Without it, a sale in the minute of the import that is final an hour later still goes to the former host, as `docs/office.md` says, and no expected failure records that |
+| `sale_in_the_minute_of_a_host_change_*` | **Weaker.** `position_divides_the_minute_of_a_host_change` passes `first_entry`, which the old test did not. Without it, a sale in the minute of the import that is final an hour later still goes to the former host, as `docs/reference/hosts.md` says, and no expected failure records that |
 | Stations' `safe_defaults`, `store` | Still exact, but the default pause is 12 hours and was 2, so a false pause lasts six times as long |
 | `test_stale_copy_of_the_office_*` | Stricter: it asserts the hold and the release, then the same amounts |
 | `trips`, `office_answers`, `credit`, `recovery_codes`, `audit_log` | As strict or stricter. Four expected failures are plain tests. One in `credit` stays, and is now called a limit |

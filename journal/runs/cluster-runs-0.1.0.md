@@ -4,7 +4,7 @@ In all of these, a charger's process took one contact at a time and did not run 
 
 ## The full cooperative
 
-Two whole runs of `full-faults`, with the commands under "Many machines" in `docs/cluster.md`: 1,800 charger processes, 40,000 phones and 2.9 million contacts. Chargers and wallets are on the machines' disks. The machines on this page are virtual, 2 ms apart, and their processors differ by up to a factor of 2.
+Two whole runs of `full-faults`, with the commands under "Many machines" in `docs/reference/cluster.md`: 1,800 charger processes, 40,000 phones and 2.9 million contacts. Chargers and wallets are on the machines' disks. The machines on this page are virtual, 2 ms apart, and their processors differ by up to a factor of 2.
 
 ### 28 machines
 

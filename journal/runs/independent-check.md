@@ -70,7 +70,7 @@ directories so often meant that hardly any was compacted. The archive round was 
 | 5 | An export that overlapped a compaction could report logs behind the guard. | Reading; never observed | The read is repeated |
 | 6 | An export blamed its output file for a damaged archive. A top-up said to stop `office serve` when another command held the office. | Transcripts | Messages |
 
-A limit remains from 3, and `docs/office.md` states it: with more than 32 chargers, a vote lost before the conviction
+A limit remains from 3, and `docs/reference/retirement.md` states it: with more than 32 chargers, a vote lost before the conviction
 cannot be named. A hash for every log would more than double the guard that each commit rewrites.
 
 The test was wrong once. It kept all sessions at one charger open, reached the documented limit of 1,024 on seed 2, and

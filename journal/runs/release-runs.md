@@ -5,7 +5,7 @@ Three times the size has been measured only in parts.
 
 ## `full-roaming` on 64 machines
 
-`docs/cluster.md` has the method and the figures. The build is commit 8fa6edd, before the review of the key changes and the present share of records in a short window.
+`docs/reference/cluster.md` has the method and the figures. The build is commit 8fa6edd, before the review of the key changes and the present share of records in a short window.
 A rehearsal in `sim`, with 300 chargers, the change of validators and the restore, had passed in 47.5 / 84.1 h.
 
 | Charger | Contacts in 35 days | At the end, of 1.73 million honest entries |

@@ -1,6 +1,6 @@
 # What broke at full size
 
-`full-faults` seed 2 has run three times on 128 machines, with the same kinds of real faults. `docs/cluster.md` has the third run.
+`full-faults` seed 2 has run three times on 128 machines, with the same kinds of real faults. `docs/reference/cluster.md` has the third run.
 
 | Commit | Minutes | Finality over the limit, p50 / p99 | `check` | Median charger process |
 | --- | --- | --- | --- | --- |

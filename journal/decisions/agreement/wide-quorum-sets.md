@@ -42,7 +42,7 @@ A cut-off valley cannot tell its frozen statements from a silent member, and may
 
 The peak of the 1,710 honest chargers was 146 MB at the median and 205 MB at most. No charger stalled. `check` passed at 0.99 / 1.00 times the limit, C0979 with its 16 contacts included. Tampered processes reached 391 MB; the largest are those that keep two histories.
 
-Seed 3, at `ac6ef3c` and without the shared cache, gave 141 MB at the median and 181 MB at most (`docs/cluster.md`).
+Seed 3, at `ac6ef3c` and without the shared cache, gave 141 MB at the median and 181 MB at most (`docs/reference/cluster.md`).
 
 The pinned statements rise in the drain, because groups go quiet at different times and each keeps its last witness. That is bounded by 114 per member, and was left.
 

@@ -1,6 +1,6 @@
 # Installing a release: the old build supervises the new one
 
-**Decision.** A new build first passes a self-test in a temporary cooperative. It then runs as a child of the old build, which reads every write before it reaches the disk. Nothing is ever restored. Validators take turns by evidence in the ledger, not by the clock. [Releases](../../../docs/releases.md#installation-on-a-charger) has the steps.
+**Decision.** A new build first passes a self-test in a temporary cooperative. It then runs as a child of the old build, which reads every write before it reaches the disk. Nothing is ever restored. Validators take turns by evidence in the ledger, not by the clock. [Releases](../../../docs/reference/releases.md#installation-on-a-charger) has the steps.
 
 ## The problem
 

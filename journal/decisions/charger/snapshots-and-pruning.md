@@ -1,6 +1,6 @@
 # Valley snapshots and pruning
 
-After five years a charger of the full region held 7.6 GB, and a new one needed all of it before it could check an entry. A *valley snapshot* replaces a valley's history by its certified state. Pruning then deletes history that the office holds in two backups. [Architecture](../../../docs/architecture.md#valley-snapshots) says how both work, and [the protocol](../../../docs/protocol.md#valley-snapshots) has the bytes. The node's own file `snapshot` is unrelated.
+After five years a charger of the full region held 7.6 GB, and a new one needed all of it before it could check an entry. A *valley snapshot* replaces a valley's history by its certified state. Pruning then deletes history that the office holds in two backups. [Architecture](../../../docs/reference/storage.md#valley-snapshots) says how both work, and [the protocol](../../../docs/reference/protocol.md#valley-snapshots) has the bytes. The node's own file `snapshot` is unrelated.
 
 ## Decisions
 

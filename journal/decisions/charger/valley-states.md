@@ -1,6 +1,6 @@
 # Valleys that a charger does not apply
 
-**Decision.** A log is either applied, with a `LogState`, or followed, with a decoder and 28 bytes of totals per account. A charger applies its own valley, those that it votes on, and the nearest up to 320 logs. Its opening balances stay in the genesis file. [The manual](../../../docs/valley-states.md) has the rules.
+**Decision.** A log is either applied, with a `LogState`, or followed, with a decoder and 28 bytes of totals per account. A charger applies its own valley, those that it votes on, and the nearest up to 320 logs. Its opening balances stay in the genesis file. [The manual](../../../docs/reference/valley-states.md) has the rules.
 
 **Problem.** Every charger applied every log. At 1,800 chargers that took 125 MB, and 203 MB after five years, and a log stalled at the first grant that the charger lacked.
 

@@ -5,7 +5,7 @@ office](settling-advances.md), and the equal caps to [a plan](allowance-plan.md)
 
 **Problem.** With escrow alone the wallet serves about 85% of `uneven`, and even true probabilities would give 89% ([`credit-placement.md`](credit-placement.md)). The target was 99%, with no driver over their cap, a loss that the office has signed for, and no change for a cooperative that signs nothing.
 
-**Method.** `cowbridge sim --allowance-wh`, one run per figure, 32-core AMD EPYC, shared. "Narrow" is `uneven` with 60 chargers and a 67 kB window; "wide" is the same with 333 kB. `docs/credit.md` has the current figures. Those here come from earlier versions, and compare only within a table.
+**Method.** `cowbridge sim --allowance-wh`, one run per figure, 32-core AMD EPYC, shared. "Narrow" is `uneven` with 60 chargers and a 67 kB window; "wide" is the same with 333 kB. `docs/reference/allowance.md` has the current figures. Those here come from earlier versions, and compare only within a table.
 
 ## Chosen design
 

@@ -4,7 +4,7 @@
 
 **Problem.** In 0.1.0 the wallet repaid each advance by signed orders. They cost about 170 B per advance, so that `roaming-fraud` (seed 2) served 94.0% at 102 / 199 h with a growing backlog. A later order or a new key voided them, which lost the debt. And the wallet signed them on one charger's word.
 
-**Method.** `cowbridge sim`, one run per figure. The gossip and the placement policy changed during this work, so figures compare only within a table. `docs/credit.md` has the current ones.
+**Method.** `cowbridge sim`, one run per figure. The gossip and the placement policy changed during this work, so figures compare only within a table. `docs/reference/allowance.md` has the current ones.
 
 ## Design
 

@@ -1,6 +1,6 @@
 # Tariffs
 
-Credit was energy at one price. A fast charger, a host who pays more for power, and a night rate need other prices. The limits: escrow and caps keep one unit, a cooperative with one price pays no bytes, and two prices with a night rate cost at most one byte per session. [The guide](../../../docs/tariffs.md) has the rules.
+Credit was energy at one price. A fast charger, a host who pays more for power, and a night rate need other prices. The limits: escrow and caps keep one unit, a cooperative with one price pays no bytes, and two prices with a night rate cost at most one byte per session. [The guide](../../../docs/reference/prices.md) has the rules.
 
 ## Decision
 

@@ -140,7 +140,7 @@ Delivery alone takes 27 / 48 h, and gossip is within 1 to 2 h of this design's l
 the 54th of 59 validators, or for two rounds of 38, in five or more valleys. No change to gossip can shorten that.
 
 - **Tolerate less.** Validators in the origin's valley alone finalize there 11 h sooner and elsewhere no sooner, in a
-  model with unlimited bandwidth; one bad valley then stops its logs for good. One notary gives 31 / 51 h and tolerates nothing. [The curve](../../../docs/quorum-sets.md) has the steps between.
+  model with unlimited bandwidth; one bad valley then stops its logs for good. One notary gives 31 / 51 h and tolerates nothing. [The curve](../../../docs/reference/slices.md#what-the-default-gives-up) has the steps between.
 - **Choose validators per log,** not per valley: a charger at a valley's edge is nearer to the next valley's. It costs
   the shared digests, so more bytes per statement. Not measured.
 - **Links.** A few validators with a modem would shorten every crossing, and lower the floor too. That is outside the

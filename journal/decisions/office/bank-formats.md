@@ -1,7 +1,7 @@
 # Reading bank files and CSV without silent errors
 
 **Decision.** An ambiguous CSV record is an error, and references are functions of the member ID. The identity of a payment and the check of balances were redesigned
-later; [Bank files](../../../docs/bank.md) has the rules that hold.
+later; [Bank files](../../../docs/reference/bank-import.md) has the rules that hold.
 
 ## CSV
 

@@ -3,7 +3,7 @@
 **Decision.** A restored office takes a fact only from a signed record or from the treasurer. Everything else that the
 lost office may have decided is held or cancelled. There are two holds: credit, until `resume`, and payment files, until
 `confirm-payouts`. A payment that the lost office provably cannot have credited is not held, and a grant that turns out
-to be surplus is its member's debt. `docs/office-recovery.md` has the table of all kinds of decision.
+to be surplus is its member's debt. `docs/guides/office-recovery.md` has the table of all kinds of decision.
 
 ## Problem
 

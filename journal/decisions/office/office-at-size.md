@@ -1,6 +1,6 @@
 # The office with 400,000 members
 
-**Decision.** No work per wallet follows the roster. A refresh computes only the balances that can have changed. Every loop over members or logs lets waiting wallets be answered between its steps. [The manual](../../../docs/office.md#400000-members-and-18000-chargers) has the figures.
+**Decision.** No work per wallet follows the roster. A refresh computes only the balances that can have changed. Every loop over members or logs lets waiting wallets be answered between its steps. [The manual](../../../docs/office-performance.md#400000-members-and-18000-chargers) has the figures.
 
 ## Problem
 

@@ -4,7 +4,7 @@
 runs the other polls and the steps of contacts, without the lock of the books. A transaction takes the office from the worker, runs
 waiting polls between its steps, and lends the office back during an import. Contacts get a share of the time, not of the turns. Duties,
 deliveries and compactions run in steps, collections share commits, and a contact holds a thread only while the office works on it. SQLite is
-built without STAT4 and memory statistics. [The manual](../../../docs/office.md#open-apps) has the result.
+built without STAT4 and memory statistics. [The manual](../../../docs/reference/office-server.md#overload) has the result.
 
 **An overloaded office [postpones](#admission-control) the requests that the app repeats anyway.** On two cores, no poll or collection then fails.
 
@@ -147,4 +147,4 @@ One run each, in release builds, four or five at once on 32 cores. The clients h
   replica does not finalize the entry that it appends to log 0, so one phone in eight never starts. The cause is unknown.
 - A second run of each failed no poll or collection either. The deliveries ended after 129 and 96 s, and the books reconciled.
 - With office and clients on the same three cores, the office got 1.3 of them, and the run had no result when it was stopped after 285 s.
-- In one comparison on one core, `reconcile` took 8.3 s instead of 0.4.0's 0.16 s, and a close 8.9 s instead of 0.9 s. [The manual](../../../docs/office.md#speed) has the other figures.
+- In one comparison on one core, `reconcile` took 8.3 s instead of 0.4.0's 0.16 s, and a close 8.9 s instead of 0.9 s. [The manual](../../../docs/office-performance.md#a-year-of-sessions) has the other figures.

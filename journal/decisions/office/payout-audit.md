@@ -1,6 +1,6 @@
 # Auditing payouts
 
-A host had only the office's statement for a payout. [The guide](../../../docs/audit.md) has the rules.
+A host had only the office's statement for a payout. [The guide](../../../docs/reference/audit.md) has the rules.
 
 ## Decision
 

@@ -1,6 +1,6 @@
 # Several phones per member
 
-**Decision.** Each phone is a driver. The member's bank payments fund a shared balance in money, and a phone draws its share as an ordinary top-up that names no payment. A limit bounds the draws of a calendar month. Chargers, wallets and the wire format are unchanged. [The manual](../../../docs/phones.md) has the rules.
+**Decision.** Each phone is a driver. The member's bank payments fund a shared balance in money, and a phone draws its share as an ordinary top-up that names no payment. A limit bounds the draws of a calendar month. Chargers, wallets and the wire format are unchanged. [The manual](../../../docs/reference/accounts.md) has the rules.
 
 ## Problem
 

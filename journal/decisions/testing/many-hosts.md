@@ -45,7 +45,7 @@ SIGSTOP is no partition, and SIGKILL keeps the page cache.
 
 ## The run on real machines
 
-A request for 1,000 machines was refused, with a limit of 500, so the run used 500, at commit 40149f5. `docs/cluster.md` has its figures. It passed at the first attempt.
+A request for 1,000 machines was refused, with a limit of 500, so the run used 500, at commit 40149f5. `docs/reference/cluster.md` has its figures. It passed at the first attempt.
 The same trace had passed in `sim` at commit 1740cc8, in 47.8 / 68.5 h, with automatic plans; the run had fixed sets, so that the planner would not hold up top-ups.
 
 - **The forecast was 16 minutes for 1,000 hosts, and 500 took 8.7.** A day of sales took about 30 s, and a day of the drain 18 s. The median machine was 29% busy

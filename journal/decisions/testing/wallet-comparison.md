@@ -2,7 +2,7 @@
 
 **Decision.** `wallets.mismatched` compares a phone's balance with the office's, less the phone's receipts that the office has not booked.
 
-**Problem.** `small-faults` seed 2, with the office events of `docs/cluster.md`, had 277 mismatches among 3,300 wallets.
+**Problem.** `small-faults` seed 2, with the office events of `docs/reference/cluster.md`, had 277 mismatches among 3,300 wallets.
 
 Every one of them showed less than the office, at one of two tampered chargers that no proof convicts: 220 at one that withholds its log,
 and 58 at one that sends garbage. The drivers had paid there and hold signed receipts, which the office bills if the log ever appears. So the

@@ -2,7 +2,7 @@
 
 **Decision.** A duty publishes a plan for lost slack, for more tolerance, for a valley that has borrowed its set, and for a gain in speed of 3%. Its planner
 lets coordinates or traffic order whole valleys, and ranks the chargers of a valley by their distinct drivers. The rules are in
-[the manual](../../../docs/changing-validators.md#automatic-plans).
+[the manual](../../../docs/reference/validator-plans.md#automatic-plans).
 
 **Problem.** Without a history all valleys shared one blind set until a treasurer published. A retirement could block a set for good (P3). `publish` refused on days 7
 to 10, because it always cut off the last four days (P5).

@@ -1,7 +1,7 @@
 # Sets that stay on one side of a road
 
 **Decision.** The treasurer declares each road as the valleys that it cuts off, in a signed record. The planner narrows a valley's
-candidates road by road, as long as they can fill the shape of the whole roster. [The manual](../../../docs/roads.md) has the rules.
+candidates road by road, as long as they can fill the shape of the whole roster. [The manual](../../../docs/guides/roads.md) has the rules.
 
 **Problem.** On `closure` 43 a fifth of the valleys is cut off for three weeks. Sets that straddled the pass lost their fast quorum, or every
 quorum, on the larger side too.
