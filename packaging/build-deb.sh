@@ -53,6 +53,8 @@ for architecture in "${architectures[@]}"; do
     install -D -m 644 -t "$root/usr/lib/systemd/system" packaging/cowbridge-charger.service
     install -D -m 644 -t "$root/usr/share/cowbridge/access-point" packaging/access-point/*
     install -D -m 644 -t "$root/usr/share/doc/cowbridge" docs/*.md
+    install -D -m 644 -t "$root/usr/share/doc/cowbridge/guides" docs/guides/*.md
+    install -D -m 644 -t "$root/usr/share/doc/cowbridge/reference" docs/reference/*.md
     install -m 644 LICENSE "$root/usr/share/doc/cowbridge/copyright"
     if [ -n "$release_keys" ]; then
         install -D -m 644 "$release_keys" "$root/etc/cowbridge/release-keys"

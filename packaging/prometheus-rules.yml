@@ -1,4 +1,5 @@
-# Example alert rules for the office's metrics, scraped under the job name "cowbridge". See monitoring.md.
+# Example alert rules for the office's metrics, scraped under the job name "cowbridge".
+# See docs/guides/monitoring.md.
 groups:
   - name: cowbridge
     rules:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Generate a reference workload as a scenario (see docs/scenarios.md).
+"""Generate a reference workload as a scenario (see docs/reference/scenarios.md).
 
 The data is synthetic: by default, 67 sessions per charger and 3 per driver each day. A workload's name and seed
 determine its files, given the numpy version in tests/requirements.txt.

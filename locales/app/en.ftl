@@ -1,4 +1,4 @@
-# The driver's app. See docs/languages.md.
+# The driver's app. See docs/guides/languages.md.
 
 language-name = English
 

@@ -1,4 +1,4 @@
-# The driver's app. See docs/languages.md.
+# The driver's app. See docs/guides/languages.md.
 # This translation is model-made. No native speaker has reviewed it.
 
 language-name = Italiano

@@ -1,4 +1,4 @@
-# Labels, voucher sheets and statements. See docs/languages.md.
+# Labels, voucher sheets and statements. See docs/guides/languages.md.
 # This translation is model-made. No native speaker has reviewed it.
 
 format-decimal-separator = ,

@@ -1,4 +1,4 @@
-# Labels, voucher sheets and statements. See docs/languages.md.
+# Labels, voucher sheets and statements. See docs/guides/languages.md.
 
 format-decimal-separator = { "." }
 format-group-separator = { "\u202F" }

@@ -45,7 +45,8 @@ def test_documented_upgrade_keeps_the_office_package(tmp_path: Path) -> None:
         return str(subprocess.run(command, shell=True, **options | {"check": False}).stdout)
 
     assert "Inst cowbridge-office" in simulate_installation("./*.deb")
-    manual = "".join((REPOSITORY_DIRECTORY / "docs" / page).read_text() for page in ["installation.md", "upgrading.md"])
+    guide_directory = REPOSITORY_DIRECTORY / "docs" / "guides"
+    manual = "".join((guide_directory / page).read_text() for page in ["installation.md", "upgrading.md"])
     lines = re.findall(r"^ *sudo apt install (.*\.deb)", manual.replace(" hostapd ", " "), re.MULTILINE)
     outputs = [simulate_installation(line.replace("VERSION", "2").replace("ARCHITECTURE", "all")) for line in lines]
     assert "Inst cowbridge " in outputs[-1]

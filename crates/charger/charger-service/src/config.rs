@@ -1,4 +1,4 @@
-//! The charger's TOML configuration. `docs/installation.md` is its reference.
+//! The charger's TOML configuration. `docs/reference/charger-configuration.md` is its reference.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;

@@ -1,4 +1,4 @@
-//! Runs the commands of `docs/getting-started.md`.
+//! Runs the commands of `docs/guides/getting-started.md`.
 
 use std::net::TcpListener;
 use std::path::Path;
@@ -11,7 +11,8 @@ use crate::cooperative::{BINARY, TIMEOUT};
 
 #[test]
 fn documented_commands_make_a_payment_final() {
-    let page = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/getting-started.md")).unwrap();
+    let page =
+        fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/guides/getting-started.md")).unwrap();
     let script: String = page.split("```sh\n").skip(1).map(|block| block.split_once("```").unwrap().0).collect();
     // The reserved port selects a loopback address that no concurrent test uses, so the documented ports are free.
     let reservation = TcpListener::bind("127.0.0.1:0").unwrap();

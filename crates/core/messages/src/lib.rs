@@ -1,5 +1,5 @@
 //! The texts of labels, voucher sheets and statements, and the checks of a cooperative's own message files.
-//! `docs/languages.md` is the reference.
+//! `docs/guides/languages.md` is the reference.
 
 mod catalog;
 mod translator;

@@ -1,7 +1,8 @@
 //! What a charger and the office have in common: a replica of every log, federated voting on it, its storage, and the
 //! answering end of a contact. The only I/O is through [`cowbridge_storage::Disk`]; time is an argument.
 //!
-//! Everything that a [`Node`] signs, reports or acts on is in its rollback guard first. See `docs/architecture.md`.
+//! Everything that a [`Node`] signs, reports or acts on is in its rollback guard first.
+//! See `docs/reference/storage.md`.
 //!
 //! A node has eight parts. Each keeps its fields private, and uses only the parts above it.
 //!

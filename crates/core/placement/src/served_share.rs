@@ -1,7 +1,7 @@
 //! Estimates the share of the demand that chargers serve, by placing credit for likely sessions as a wallet would.
 //!
 //! A repayment frees its cap once phones have carried it to the creditor. The model has no transfers, planned stops or
-//! faults. `docs/credit.md` compares it with the simulator.
+//! faults. `docs/reference/allowance.md` compares it with the simulator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;

@@ -1,4 +1,4 @@
-//! The signed types of cowbridge and their encoding. `docs/protocol.md` specifies the bytes.
+//! The signed types of cowbridge and their encoding. `docs/reference/protocol.md` specifies the bytes.
 //!
 //! Every decoder here is bounded by the length of its input and returns an error on anything malformed.
 

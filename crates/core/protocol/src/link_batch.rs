@@ -76,7 +76,7 @@ fn rewind_lanes(rewinds: &[LinkRewind]) -> [ChannelLink; LANE_COUNT] {
 mod tests {
     use super::*;
 
-    /// Follows `docs/protocol.md`, with the library's hash.
+    /// Follows `docs/reference/protocol.md`, with the library's hash.
     fn compute_expected_result(rewind: &LinkRewind) -> ChannelLink {
         let ChannelId { driver, charger, number } = rewind.channel;
         (rewind.position - rewind.step_count..rewind.position).rev().fold(rewind.link, |link, position| {

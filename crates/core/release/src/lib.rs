@@ -1,5 +1,5 @@
-//! Release files, which `docs/releases.md` describes. Only [`ReleaseFile::verify`] leads to an executable, so the
-//! decompressor reads nothing that two key holders have not signed.
+//! Release files, which `docs/reference/releases.md` describes. Only [`ReleaseFile::verify`] leads to an executable, so
+//! the decompressor reads nothing that two key holders have not signed.
 
 mod error;
 mod file;

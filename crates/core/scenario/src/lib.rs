@@ -1,4 +1,5 @@
-//! The input of a testbed run: who plugs in where and when, and what goes wrong. `docs/scenarios.md` has the format.
+//! The input of a testbed run: who plugs in where and when, and what goes wrong. `docs/reference/scenarios.md` has the
+//! format.
 //!
 //! In memory, `charger` is an index into `Scenario::chargers` and `driver` an index into `Scenario::driver_ids`.
 //! `time` is seconds from the start of the replay. Every table is sorted by `time`.

@@ -1,4 +1,4 @@
-//! Roads that may close, and their file. `docs/roads.md` has the format.
+//! Roads that may close, and their file. `docs/guides/roads.md` has the format.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;

@@ -1,4 +1,4 @@
-//! `GET /metrics` for Prometheus, on a listener of its own. `docs/monitoring.md` lists the metrics.
+//! `GET /metrics` for Prometheus, on a listener of its own. `docs/reference/monitoring.md` lists the metrics.
 //!
 //! It shows the daemon's latest health report, so a scrape never waits for the office.
 

@@ -1,5 +1,6 @@
-//! The office's public server. It serves the driver's app, and lets a wallet join, collect credit and hand over updates.
-//! It shares no listener and no route with the console. `docs/app.md` lists the endpoints and their limits.
+//! The office's public server. It serves the driver's app, and lets a wallet join, collect credit and hand over
+//! updates. It shares no listener and no route with the console. `docs/reference/app-interfaces.md` lists the endpoints
+//! and their limits.
 
 mod account;
 mod authentication;

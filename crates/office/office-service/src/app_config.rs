@@ -1,4 +1,4 @@
-//! The office's `app.toml`, which turns the member API on. `docs/app.md` is its reference.
+//! The office's `app.toml`, which turns the member API on. `docs/guides/app.md` is its reference.
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV4};

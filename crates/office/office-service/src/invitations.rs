@@ -61,7 +61,9 @@ impl Context<'_> {
     pub(crate) fn get_app_url(&self) -> anyhow::Result<String> {
         let config = self.directory.read_app_config()?;
         Ok(config
-            .with_context(|| format!("the office does not serve the app yet; create {APP_CONFIG_FILE} (docs/app.md)"))?
+            .with_context(|| {
+                format!("the office does not serve the app yet; create {APP_CONFIG_FILE} (docs/guides/app.md)")
+            })?
             .url)
     }
 

@@ -1,4 +1,5 @@
-//! The conditions that need a person, as far as the office's ledger shows them. `docs/monitoring.md` lists them.
+//! The conditions that need a person, as far as the office's ledger shows them. `docs/reference/monitoring.md` lists
+//! them.
 
 use std::collections::BTreeMap;
 

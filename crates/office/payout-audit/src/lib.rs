@@ -1,6 +1,6 @@
 //! Verifies hosts' payouts without the office's key. It performs no I/O, and shares only
 //! [`compute_host_earnings`](cowbridge_protocol::compute_host_earnings) and the tariff records with the treasury's own
-//! computation. `docs/audit.md` states what an audit shows.
+//! computation. `docs/reference/audit.md` states what an audit shows.
 
 mod audit;
 mod books;

@@ -1,4 +1,4 @@
-//! The phone library for apps. `docs/app-guide.md` shows its use.
+//! The phone library for apps. `docs/reference/phone-library.md` shows its use.
 //!
 //! The app owns the link and the clock: bytes go in, bytes come out, and times are Unix seconds. Chargers are named as
 //! in the roster. Every call blocks on disk writes and signatures, so keep it off the main thread.

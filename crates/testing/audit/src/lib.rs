@@ -1,7 +1,7 @@
 //! The record of a testbed run, the check of each promise against it, and the report of its figures.
 //!
 //! This crate reads only what a run observed and shares no code with the ledger, charger, phone or office, so that a
-//! bug there cannot hide itself here. `docs/scenarios.md` has the formats and definitions.
+//! bug there cannot hide itself here. `docs/reference/run-records.md` has the formats and definitions.
 //!
 //! A run writes `slices.json`, calls [`RunRecord::write`], and then [`write_report`].
 

@@ -1,16 +1,16 @@
-//! Installs the releases that phones bring. `docs/releases.md` has the owner's view.
+//! Installs the releases that phones bring. `docs/reference/releases.md` has the owner's view.
 //!
 //! | Step | Runs in | Module |
 //! | --- | --- | --- |
-//! | Verify the release, and write its build, the *candidate*, to the spare slot | The old build, while it sells | `installer`, `release_keys`, `slots` |
-//! | Wait for the validators that go first | Likewise | `waves` |
-//! | Let the candidate sell and vote in a temporary cooperative | Likewise | `self_test` |
-//! | Run the candidate as the real charger: its *trial* | A child of the old build | `candidate` |
-//! | Approve each of its writes, and judge the trial | The old build | `supervisor`, `write_check`, `verdict` |
-//! | Start the newest build that has passed | The packaged build | `launcher`, `passed_builds`, `crash_loop`, `newer_data` |
+//! | Verify the release, and write its build, the *candidate*, to the spare slot | The old build, while it sells |
+//! `installer`, `release_keys`, `slots` | | Wait for the validators that go first | Likewise | `waves` | | Let the
+//! candidate sell and vote in a temporary cooperative | Likewise | `self_test` | | Run the candidate as the real
+//! charger: its *trial* | A child of the old build | `candidate` | | Approve each of its writes, and judge the trial |
+//! The old build | `supervisor`, `write_check`, `verdict` | | Start the newest build that has passed | The packaged
+//! build | `launcher`, `passed_builds`, `crash_loop`, `newer_data` |
 //!
-//! No file says that a trial is running, and no step restores a file. After a power loss the old build starts on whatever
-//! the candidate wrote, all of which it has read before it was written.
+//! No file says that a trial is running, and no step restores a file. After a power loss the old build starts on
+//! whatever the candidate wrote, all of which it has read before it was written.
 
 mod candidate;
 mod checked_disk;

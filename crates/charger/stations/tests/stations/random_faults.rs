@@ -15,7 +15,7 @@ const SEED_COUNT: u64 = 6_000;
 const SEEDS_PER_AMBIGUOUS_SESSION: u64 = 30_000;
 const SAMPLE_INTERVAL_S: u64 = 10;
 const STOP_LATENCY_S: u64 = 5;
-/// The bound of `docs/stations.md`.
+/// The bound of `docs/reference/metering.md`.
 const MAX_EXCESS_WH: u64 = MAX_WH_PER_S * (2 * SAMPLE_INTERVAL_S + STOP_LATENCY_S + 2);
 /// More than the connector delivers in the longest session here. A smaller error that the stop reading shares can
 /// equal real consumption, so that no observer could tell the two apart.

@@ -52,7 +52,7 @@ pub enum Command {
     /// Confirm the mapping of a bank's CSV export or a payment list
     SaveMapping {
         name: String,
-        /// A TOML file, as suggest-mapping prints it. docs/bank.md has the keys
+        /// A TOML file, as suggest-mapping prints it. docs/reference/bank-mappings.md has the keys
         file: PathBuf,
     },
     /// List the transactions that wait for a clerk

@@ -1,5 +1,5 @@
 //! Prices that differ from the base price. Credit keeps one unit, a watt-hour at the base price, so a tariff is the
-//! ratio between a debit and the energy that it buys. See `docs/tariffs.md`.
+//! ratio between a debit and the energy that it buys. See `docs/reference/prices.md`.
 
 mod assignment;
 mod definition;

@@ -1,4 +1,4 @@
-//! Begins and ends the hold of a database that may lack decisions. `docs/restore-reference.md` lists every kind.
+//! Begins and ends the hold of a database that may lack decisions. `docs/reference/restores.md` lists every kind.
 
 use cowbridge_office::{Hold, Office};
 use cowbridge_protocol::ChargerId;

@@ -2,7 +2,7 @@
 //!
 //! A *host* is one process that holds phones and supervises one child process per charger. The first host also holds
 //! the office and a copy of every host's journal, from which [`merge_journals`] builds the run record.
-//! `docs/cluster.md` describes the protocol between hosts, and what each kind of host failure costs.
+//! `docs/reference/cluster.md` describes the protocol between hosts, and what each kind of host failure costs.
 
 mod charger_process;
 mod charger_server;
