@@ -133,7 +133,8 @@ pub enum PublicRecord {
         plan: RecordNumber,
     },
     ClosePlans(Closure),
-    /// Of `log`, which has stopped under a closed plan, only prefixes of `heads` may still be ratified.
+    /// Of `log`, which has stopped under a closed plan, only prefixes of `heads` may still be ratified. If it is
+    /// abandoned, the office finalizes only those, under any plan.
     SealLog {
         log: ChargerId,
         heads: Vec<Claim>,

@@ -2,21 +2,25 @@
 //!
 //! The last claims of their validators are lost, so the *terminal head* takes their role: the head that the successor's
 //! first entry cites. Once that entry is final, an honest charger has sold nothing beyond that head, and never will.
+//!
+//! The office seals the log at that head before it books or reissues anything by it. Its node then finalizes no other
+//! branch.
 
 use std::collections::HashMap;
 
 use cowbridge_protocol::{ChargerId, Claim, DriverId};
 
 use crate::books::Outflow;
+use crate::stopped_log::StoppedLog;
 use crate::{CreditPositions, Office};
 
 /// How far the charger of an abandoned log has come.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum LogEnding {
     /// It may still be selling in that log, because the decision has not reached it, or its last entries there are
-    /// still on their way to the office.
+    /// still on their way to the office, or the office has yet to seal them.
     Awaited,
-    /// The office holds the log up to this terminal entry.
+    /// The office holds the log up to this terminal entry, and has sealed it.
     Terminal(Claim),
     /// It is out of service or convicted, has signed no terminal entry, or its last entries are lost.
     Unknown,
@@ -34,6 +38,33 @@ impl<'a> AbandonedLogs<'a> {
 
     /// Returns `None` unless `log` is abandoned.
     pub fn find_ending(self, log: ChargerId) -> Option<LogEnding> {
+        match self.assess_ending(log)? {
+            LogEnding::Terminal(_) if !StoppedLog::is_sealed(self.office, log) => Some(LogEnding::Awaited),
+            ending => Some(ending),
+        }
+    }
+
+    /// Lists the logs that await only their seal, each with its terminal head.
+    pub(crate) fn list_unsealed_logs(self) -> Vec<(ChargerId, Claim)> {
+        let logs = self.office.node.get_replica().get_directory().list_abandoned_logs();
+        let find_head = |log| match self.assess_ending(log)? {
+            LogEnding::Terminal(head) => Some((log, head)),
+            _ => None,
+        };
+        logs.filter(|&log| !StoppedLog::is_sealed(self.office, log)).filter_map(find_head).collect()
+    }
+
+    /// Returns whether the office holds `log` up to a terminal head, and its seal allows no other branch. No other
+    /// entries can then take those sequence numbers in the books, even if the charger has forked.
+    pub(crate) fn is_sealed_at_terminal_head(self, log: ChargerId) -> bool {
+        let seal = self.office.node.get_replica().get_directory().get_plans().find_seal(log);
+        let heads = seal.unwrap_or_default();
+        self.find_terminal_head(log).is_some_and(|head| heads.contains(&head))
+            && heads.iter().all(|&head| self.holds_head(log, head))
+    }
+
+    /// Like [`Self::find_ending`], whether or not `log` is sealed.
+    fn assess_ending(self, log: ChargerId) -> Option<LogEnding> {
         let (node, replica) = (&self.office.node, self.office.node.get_replica());
         replica.get_directory().is_abandoned(log).then(|| match self.find_cited_head(log) {
             _ if node.find_conviction(log).is_some() || replica.get_directory().is_contested(log) => LogEnding::Unknown,

@@ -105,20 +105,22 @@ impl<'a> LateSales<'a> {
     }
 
     /// Returns whether `log` is retired with entries that are not final, and no other entries can take their sequence
-    /// numbers: it has not forked, and a quorum has stopped on the held branch, or the log is abandoned.
+    /// numbers: it has not forked, and a quorum has stopped on the held branch, or the log is abandoned. A fork does
+    /// not matter once the log is sealed at its terminal head.
     fn has_overtaken_entries(&self, log: ChargerId) -> bool {
         let (office, replica) = (&*self.office, self.office.node.get_replica());
         // The validators' last claims are only in memory. A replacement or a seal shows that they were known.
         let has_replacement = |driver| office.registry.members[&driver].replaced_wh.contains_key(&log);
         let has_stopped = || {
-            replica.get_directory().get_plans().find_seal(log).is_some_and(|heads| !heads.is_empty())
+            StoppedLog::is_sealed(office, log)
                 || CreditPositions::new(office).list_drivers_at(log).into_iter().any(has_replacement)
                 || StoppedLog::load(office, log).is_some_and(|log| log.list_decidable_heads().is_some())
         };
         replica.get_directory().is_retired(log)
             && replica.get_held_length(log) > office.books.states[log].get_length()
             && !replica.get_directory().is_contested(log)
-            && office.node.find_conviction(log).is_none()
+            && (office.node.find_conviction(log).is_none()
+                || AbandonedLogs::new(office).is_sealed_at_terminal_head(log))
             && AbandonedLogs::new(office)
                 .find_ending(log)
                 .map_or_else(has_stopped, |ending| ending != LogEnding::Awaited)

@@ -196,6 +196,7 @@ impl<'a> Replacements<'a> {
 
     fn sign_replacements(&mut self, time: i64) -> Result<Vec<Replacement>, OfficeError> {
         LogAbandoner::new(self.office).confirm_successors(time)?;
+        self.seal_terminal_heads(time)?;
         let mut replacements = Vec::new();
         for StrandedCredit { driver, charger, replaceable_wh, .. } in self.list_stranded_credit()? {
             if replaceable_wh == 0 || self.office.registry.members[&driver].is_closed {
@@ -221,18 +222,26 @@ impl<'a> Replacements<'a> {
         Ok(replacements)
     }
 
+    /// Seals each abandoned log that has ended, under an open plan too.
+    fn seal_terminal_heads(&mut self, time: i64) -> Result<(), OfficeError> {
+        let logs = AbandonedLogs::new(self.office).list_unsealed_logs();
+        if !logs.is_empty() {
+            // It fails while the data directory lacks a final prefix, which may be on another branch.
+            self.office.catch_up_books()?;
+        }
+        for (log, head) in logs {
+            // A restored office can book this prefix again even if every charger has dropped the branch of `head`.
+            let final_claim = self.office.node.get_replica().get_final_claim(log).filter(|&claim| claim != head);
+            let heads = final_claim.into_iter().chain([head]).collect();
+            self.office.sign_public(&PublicRecord::SealLog { log, heads }, time)?;
+        }
+        Ok(())
+    }
+
     /// Seals each stopped log under a closed plan, once the last claims of its validators have arrived.
     fn sign_seals(&mut self, time: i64) -> Result<(), OfficeError> {
         for log in self.list_stopped_logs() {
-            let is_sealed = self
-                .office
-                .node
-                .get_replica()
-                .get_directory()
-                .get_plans()
-                .find_seal(log)
-                .is_some_and(|heads| !heads.is_empty());
-            if !is_sealed
+            if !StoppedLog::is_sealed(self.office, log)
                 && StoppedLog::is_under_closed_plan(self.office, log)
                 && !Fleet::new(self.office).has_outdated_charger()
                 && let Some(heads) = self.list_sealed_heads(log)

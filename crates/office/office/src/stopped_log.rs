@@ -55,6 +55,11 @@ impl<'a> StoppedLog<'a> {
         })
     }
 
+    /// Returns whether the office holds the heads of a seal of `log`. A closure lists sealed logs without them.
+    pub fn is_sealed(office: &Office, log: ChargerId) -> bool {
+        office.node.get_replica().get_directory().get_plans().find_seal(log).is_some_and(|heads| !heads.is_empty())
+    }
+
     pub fn is_under_closed_plan(office: &Office, log: ChargerId) -> bool {
         let plan = office.node.get_replica().get_final_plan(log);
         office

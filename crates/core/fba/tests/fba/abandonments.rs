@@ -27,6 +27,7 @@ fn create_abandonment(credit: u32, is_origin_forking: bool) -> Cooperative {
         records: vec![Records::PLAN, Records::CLOSURE],
         start_plans: vec![1],
         abandonment: Some(AbandonmentSpec { credit, is_origin_forking }),
+        has_copy_without_seal: true,
         ..Cooperative::default()
     }
 }
@@ -105,7 +106,7 @@ fn all_events_around_an_abandonment_keep_every_invariant() {
         let cooperative = Cooperative {
             honest_count: 7 + usize::from(!has_byzantine_node),
             byzantine_nodes: Vec::from_iter(has_byzantine_node.then_some(BYZANTINE)),
-            allows_double_booking: is_origin_forking && has_byzantine_node,
+            has_copy_without_seal: !(is_origin_forking && has_byzantine_node),
             unreliable_node: Some(3),
             ..cooperative
         };
@@ -114,22 +115,32 @@ fn all_events_around_an_abandonment_keep_every_invariant() {
     }
 }
 
-/// A known issue: the guard does not keep the cited head, or the entries that would convict the origin.
-#[test]
-fn validator_that_loses_its_data_lets_the_office_book_reissued_credit() {
-    let cooperative = Cooperative { unreliable_node: Some(1), ..create_abandonment(1, true) };
-    assert!(cooperative.can_violate(None, SINGLE_BOOKING));
+/// Requires that the validators of `cooperative` can decide the other branch, and that only the office's own rules keep
+/// it out of the books.
+fn check_office_rules(cooperative: Cooperative) {
+    assert!(cooperative.can_violate(None, SINGLE_BOOKING), "a copy without the seal books the other branch");
+    let cooperative = Cooperative { has_copy_without_seal: false, ..cooperative };
+    for defect in [Defect::BookingBeyondSeal, Defect::ReissueAfterOtherBranch] {
+        assert!(cooperative.can_violate(defect, SINGLE_BOOKING), "{defect:?}");
+    }
+    assert!(!cooperative.can_violate(None, SINGLE_BOOKING));
 }
 
-/// A known issue: node 0 accepts the other branch before the decision, and forms a blocking set with the Byzantine node.
-/// The cited head limits only ratifications, so nodes 1 and 2 accept that branch after their echo of the successor.
+/// The guard does not keep the cited head, or the entries that would convict the origin.
 #[test]
-fn byzantine_validator_and_an_earlier_accept_let_the_office_book_reissued_credit() {
+fn office_books_no_reissued_credit_if_a_validator_loses_its_data() {
+    check_office_rules(Cooperative { unreliable_node: Some(1), ..create_abandonment(1, true) });
+}
+
+/// Node 0 accepts the other branch before the decision, and forms a blocking set with the Byzantine node. The cited head
+/// limits only ratifications, so nodes 1 and 2 accept that branch after their echo of the successor.
+#[test]
+fn office_books_no_reissued_credit_if_a_blocking_set_claims_the_other_branch() {
     let mut cooperative = Cooperative { honest_count: 3, ..create_abandonment(1, true) };
     for log in &mut cooperative.logs {
         log.plans[1] = create_plan(3, [NodeIndex(0), NodeIndex(1), NodeIndex(2), BYZANTINE]);
         log.heads = Head::parse_list("a");
     }
     assert!(!cooperative.can_violate(None, SINGLE_BOOKING), "control");
-    assert!(Cooperative { byzantine_nodes: vec![BYZANTINE], ..cooperative }.can_violate(None, SINGLE_BOOKING));
+    check_office_rules(Cooperative { byzantine_nodes: vec![BYZANTINE], ..cooperative });
 }

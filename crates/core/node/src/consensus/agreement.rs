@@ -113,7 +113,7 @@ impl ConsensusContext<'_> {
         for &id in batch.logs {
             self.recover_ballot(id);
             self.update_standing(id);
-            self.replica.reach_certified_heads(id, self.identity);
+            self.replica.reach_certified_heads(id, self.find_followed_booking_limit(id), self.identity);
         }
     }
 
@@ -211,6 +211,8 @@ impl ConsensusContext<'_> {
             if length > log.get_length(phase) && log.can_claim(phase) {
                 if phase == VotePhase::Ratified {
                     length = length.min(self.find_followed_ratification_limit(id));
+                } else if phase == VotePhase::Accepted {
+                    length = length.min(self.find_followed_booking_limit(id));
                 }
                 has_new_echo |= self.check_and_echo(id, length) && self.replica.get_log(id).get_checked() > length;
                 BallotEditor::new(self.replica, id).back_followed_branch(phase, length);
@@ -267,7 +269,8 @@ impl ConsensusContext<'_> {
 
     fn finalize_log(&mut self, id: ChargerId, quorum_length: u32) {
         let old_length = self.replica.get_log(id).get_confirmed();
-        BallotEditor::new(self.replica, id).finalize_prefix(quorum_length);
+        let limit = if quorum_length > old_length { self.find_followed_booking_limit(id) } else { u32::MAX };
+        BallotEditor::new(self.replica, id).finalize_prefix(quorum_length.min(limit));
         let log = self.replica.get_log(id);
         // A final switch entry starts the voting in its term.
         if log.list_plan_switches().iter().any(|switch| (old_length + 1..=log.get_confirmed()).contains(&switch.length))

@@ -117,8 +117,8 @@ impl ConsensusContext<'_> {
             .keys()
             .filter(|&&id| self.replica.get_directory().get_valleys().find_valley(id) == Some(valley));
         let logs = self.replica.get_directory().get_valleys().get_valley(valley).logs.iter();
-        let off_certified_branch = logs.filter(|&&id| self.replica.find_foreign_certified_claim(id).is_some());
-        for id in BTreeSet::from_iter(foreign_claims.keys().chain(forked).chain(off_certified_branch).copied()) {
+        let off_required_branch = logs.filter(|&&id| !self.list_required_heads(id).is_empty());
+        for id in BTreeSet::from_iter(foreign_claims.keys().chain(forked).chain(off_required_branch).copied()) {
             // A busy honest log is listed singly too, and is often merely ahead of the replica.
             let log = self.replica.get_log(id);
             let mut claims = foreign_claims.remove(&id).unwrap_or_default();
@@ -131,12 +131,19 @@ impl ConsensusContext<'_> {
         }
     }
 
+    /// Lists the certified and the binding heads that the followed branch of log `id` lacks. The node fetches them even
+    /// if no member claims them.
+    fn list_required_heads(&self, id: ChargerId) -> Vec<Claim> {
+        let binding_heads = self.list_binding_heads(id).iter().filter(|head| !self.replica.holds_claim(id, head));
+        binding_heads.copied().chain(self.replica.find_foreign_certified_claim(id)).collect()
+    }
+
     fn resolve_fork(&mut self, id: ChargerId, fork: &mut Fork, claims: Vec<ForeignClaim>) {
         let floor = self.replica.get_log(id).get_floor();
         let (mut used_heads, mut traces) = (HashSet::new(), BTreeMap::new());
-        let certified_claim = self.replica.find_foreign_certified_claim(id);
+        let required_heads = self.list_required_heads(id);
         let witnessed_claims = fork.witnesses.values().map(|witness| witness.0);
-        for claim in claims.iter().map(|foreign| foreign.claim).chain(witnessed_claims).chain(certified_claim) {
+        for claim in claims.iter().map(|foreign| foreign.claim).chain(witnessed_claims).chain(required_heads.clone()) {
             traces.entry(claim).or_insert_with(|| trace_claim(self.replica, id, fork, claim, &mut used_heads));
         }
         let own_branches = self.trace_detached_claims(id, fork, &mut used_heads);
@@ -152,8 +159,11 @@ impl ConsensusContext<'_> {
                 Trace::Dead => {}
             }
         }
-        if let Some(&Trace::Incomplete(claim)) = certified_claim.map(|claim| &traces[&claim]) {
-            fork.requested.insert((std::cmp::Reverse(VotePhase::Accepted), RequestedHead { log: id, claim, floor }));
+        for head in &required_heads {
+            if let Trace::Incomplete(claim) = traces[head] {
+                fork.requested
+                    .insert((std::cmp::Reverse(VotePhase::Accepted), RequestedHead { log: id, claim, floor }));
+            }
         }
         self.find_double_votes(id, fork, &claims, &traces);
         for (&(member, phase), branch) in &backed_branches {
@@ -188,7 +198,8 @@ impl ConsensusContext<'_> {
         if common_length < log.get_certified() {
             return false;
         }
-        let certified_claim = self.replica.find_foreign_certified_claim(id);
+        let booking_limit = self.find_booking_limit(id, fork, branch);
+        let certified_claim = self.replica.find_foreign_certified_claim(id).filter(|it| it.length <= booking_limit);
         if certified_claim.is_some_and(|claim| branch.get_own_hash(claim.length) == Some(&claim.hash)) {
             return self.switch_to_certified_branch(id, fork, branch);
         }
@@ -199,7 +210,7 @@ impl ConsensusContext<'_> {
             return hash.is_some_and(|hash| self.identity.compute_fingerprint(hash) == expected)
                 && self.switch_branch(id, fork, branch, None);
         }
-        let length = self.tally_branch(id, VotePhase::Accepted, branch, backed);
+        let length = self.tally_branch(id, VotePhase::Accepted, branch, backed).min(booking_limit);
         (log.get_ballot().can_switch_branch(common_length, length)
             && self.switch_branch(id, fork, branch, Some(length)))
             || [VotePhase::Voted, VotePhase::Ratified]

@@ -1,11 +1,12 @@
-//! What a node may ratify of a log under a closed plan.
+//! What a node may ratify of a log under a closed plan, and what the office may finalize of an abandoned log.
 //!
 //! Ratification goes on after a stop, because the old validators may have made an entry final somewhere. If they are
 //! compromised later, they could use that to spend credit which the office has replaced. So the office first *seals*
 //! the log with every head that they can have decided, and waits until the ratifiers have committed to that seal.
 //!
 //! The credit of an abandoned log is reissued before its seal arrives. So until then, the head that its successor cites
-//! takes the role of the seal.
+//! takes the role of the seal. Byzantine validators, or ones that lose their data, can still decide another branch. So
+//! the office signs the seal before it reissues anything, and finalizes nothing beyond it, whatever the validators claim.
 
 use std::collections::HashSet;
 
@@ -25,19 +26,47 @@ impl ConsensusContext<'_> {
         let (directory, ballot) = (self.replica.get_directory(), self.replica.get_log(id).get_ballot());
         // A closure of release 0.2.0 does not list the sealed logs, so any stopped one may be.
         let closure = directory.get_charger(id).and_then(|info| directory.get_plans().find_closure(&info.valley));
-        let count_common_entries = |head: &Claim| match trace_claim(self.replica, id, fork, *head, &mut HashSet::new())
-        {
-            Trace::Complete(sealed_branch) => sealed_branch.count_common_entries(branch),
-            Trace::Incomplete(_) | Trace::Dead => 0,
-        };
         if !ballot.is_sealed() {
             let successor = directory.find_successor_log(id).filter(|&log| self.replica.has_log(log));
             if let Some(head) = successor.and_then(|log| self.replica.find_cited_head(log)) {
-                return count_common_entries(&head);
+                return self.count_covered_entries(id, fork, branch, &[head]);
             } else if closure.is_some() || !ballot.is_stopped() {
                 return u32::MAX;
             }
         }
-        directory.get_plans().find_seal(id).into_iter().flatten().map(count_common_entries).fold(0, u32::max)
+        self.count_covered_entries(id, fork, branch, directory.get_plans().find_seal(id).unwrap_or_default())
+    }
+
+    /// Returns the sealed heads of log `id`, if it is abandoned and this node is the office.
+    pub(super) fn list_binding_heads(&self, id: ChargerId) -> &[Claim] {
+        let directory = self.replica.get_directory();
+        let is_binding = self.replica.get_own_log().is_none() && directory.is_abandoned(id);
+        is_binding.then(|| directory.get_plans().find_seal(id)).flatten().unwrap_or_default()
+    }
+
+    pub(super) fn find_followed_booking_limit(&self, id: ChargerId) -> u32 {
+        if self.list_binding_heads(id).is_empty() {
+            return u32::MAX;
+        }
+        let branch = Branch::from_followed_prefix(self.replica.get_held_length(id));
+        self.find_booking_limit(id, self.consensus.forks.get(&id).unwrap_or(&Fork::default()), &branch)
+    }
+
+    /// Returns how much of `branch` the node may accept or finalize, by votes or by a certificate. The office states no
+    /// claims, so no other node waits for what it withholds.
+    pub(super) fn find_booking_limit(&self, id: ChargerId, fork: &Fork, branch: &Branch) -> u32 {
+        match self.list_binding_heads(id) {
+            [] => u32::MAX,
+            heads => self.count_covered_entries(id, fork, branch, heads),
+        }
+    }
+
+    /// Returns the length of the longest prefix of `branch` that is known to be a prefix of one of `heads`.
+    fn count_covered_entries(&self, id: ChargerId, fork: &Fork, branch: &Branch, heads: &[Claim]) -> u32 {
+        let count_common_entries = |&head| match trace_claim(self.replica, id, fork, head, &mut HashSet::new()) {
+            Trace::Complete(sealed_branch) => sealed_branch.count_common_entries(branch),
+            Trace::Incomplete(_) | Trace::Dead => 0,
+        };
+        heads.iter().map(count_common_entries).fold(0, u32::max)
     }
 }

@@ -101,10 +101,13 @@ impl Replica {
         is_new
     }
 
-    /// Makes the longest certified prefix of log `id` that the followed branch holds final. It changes no ballot.
-    pub(crate) fn reach_certified_heads(&mut self, id: ChargerId, identity: &Identity) {
+    /// Makes the longest certified prefix of log `id` that the followed branch holds final, unless it exceeds
+    /// `max_length`. It changes no ballot.
+    pub(crate) fn reach_certified_heads(&mut self, id: ChargerId, max_length: u32, identity: &Identity) {
         let Some(certified) = self.certified_heads.logs.get(&id) else { return };
-        let lengths = self.logs[id].votes.certified_length + 1..=self.get_held_length(id);
+        // Finality is never reversed, so what was reached before a restart is reached again.
+        let max_length = max_length.max(certified.reached.map_or(0, |reached| reached.0));
+        let lengths = self.logs[id].votes.certified_length + 1..=self.get_held_length(id).min(max_length);
         let is_held = |&&(length, fingerprint): &&GuardedHead| {
             lengths.contains(&length)
                 && self.get_hash(id, length).is_some_and(|hash| identity.compute_fingerprint(&hash) == fingerprint)

@@ -11,6 +11,7 @@ use cowbridge_protocol::{ChargerId, Scope};
 
 use super::is_refusing;
 use super::status::{Disqualification, Presence, Service, Signatures, Standing};
+use crate::stopped_log::StoppedLog;
 use crate::{CreditPositions, Office, ValidatorStatuses};
 
 /// Returns `set`, a quorum set or stop set of `plan`, without the validators whose owners refuse that plan.
@@ -66,7 +67,7 @@ impl<'a> NeededSets<'a> {
             let (plan, is_stopped) = (replica.get_final_plan(log), !node.is_active(log));
             let Some(succession) = node.find_succession(log) else { continue };
             let Some(federation) = succession.find_plan(plan).map(|own| &own.federation) else { continue };
-            let is_sealed = replica.get_directory().get_plans().find_seal(log).is_some_and(|heads| !heads.is_empty());
+            let is_sealed = StoppedLog::is_sealed(office, log);
             if is_stopped && needs.has_waiting_credit(log) {
                 let sets = if is_sealed { list_seal_sets(succession, plan) } else { vec![federation.build_stop_set()] };
                 if !sets.iter().all(|set| set.is_satisfied_by(&|id| needs.is_presumed_voting(id))) {

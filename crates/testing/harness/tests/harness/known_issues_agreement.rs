@@ -3,16 +3,13 @@
 
 use std::sync::LazyLock;
 
-use cowbridge_fba::QuorumSet;
-use cowbridge_harness::{Cooperative, Founding, OPENING_WH, ScriptedPhone, UniformDraft};
-use cowbridge_protocol::{ChargerId, PublicRecord, Scope};
-use cowbridge_storage::MemoryDisk;
+use cowbridge_harness::{Cooperative, Founding, OPENING_WH, ScriptedPhone};
+use cowbridge_protocol::{ChargerId, Scope};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
 
 use crate::successor_logs::{
-    ALL, DRIVER, REACHABLE, SELLER, abandon_cut_off_quorum, append_transfer, compute_excess_wh_after_return,
-    create_running_cooperative, deliver_records, get_reissued_wh, run_days, sell_on_both_branches,
-    sell_on_other_branch, spend_transfer_of_lost_quorum,
+    ALL, DRIVER, REACHABLE, SELLER, abandon_cut_off_quorum, append_transfer, create_running_cooperative,
+    get_reissued_wh, run_days, sell_on_both_branches, spend_transfer_of_lost_quorum,
 };
 
 static EIGHT_CHARGERS: LazyLock<Founding> = LazyLock::new(|| Founding::new(8));
@@ -79,42 +76,4 @@ fn cut_off_quorum_finalizes_no_sale_of_reissued_credit() {
         .map(|index| cooperative.machines[index].list_final_payments(SELLER).iter().any(|payment| payment.1 == DRIVER));
     assert!(!control, "control");
     assert!(!has_sale, "no charger holds a sale of reissued credit as final");
-}
-
-/// The validators that have echoed the successor's first entry no longer know the head that it cites. The control keeps its data.
-#[test]
-#[should_panic(expected = "the office books no sale of reissued credit")]
-fn validators_that_lose_their_data_ratify_nothing_beyond_the_cited_head() {
-    let [control, excess_wh] = [&[][..], &[3, 5, 6, 7]].map(|losers| {
-        let mut cooperative = sell_on_both_branches(true);
-        losers.iter().for_each(|&index| cooperative.machines[ChargerId(index)].replace_data_disk(MemoryDisk::new()));
-        deliver_records(&mut cooperative, |record| !matches!(record, PublicRecord::SealLog { .. }));
-        compute_excess_wh_after_return(&mut cooperative)
-    });
-    assert_eq!(control, 0, "control");
-    assert_eq!(excess_wh, 0, "the office books no sale of reissued credit");
-}
-
-/// The new validators are 3 to 6. Charger 5 has accepted the other branch, and the seller claims to have done so too.
-#[test]
-#[should_panic(expected = "the office books no sale of reissued credit")]
-fn blocking_set_makes_no_validator_accept_beyond_the_cited_head() {
-    let [control, excess_wh] = [&[][..], &[3, 6]].map(|recipients| {
-        let mut cooperative = sell_on_other_branch(&[5]);
-        abandon_cut_off_quorum(&mut cooperative);
-        run_days(&mut cooperative, 1, &[3, 4, 6, 7]);
-        assert_eq!(get_reissued_wh(&cooperative, SELLER), i64::from(OPENING_WH));
-        let (quorum_set, mut claims) = (&QuorumSet::new_flat(3, ChargerId::range(3..7)), [[None; 2]; 8]);
-        claims[SELLER] = [None, cooperative.machines[5].get_node().get_replica().get_final_claim(SELLER)];
-        let draft =
-            UniformDraft { signer: SELLER, counter: 1 << 20, quorum_set, claims: &claims, singles: &[(SELLER, true)] };
-        let statement = cooperative.founding.sign_statement(&draft);
-        for &index in recipients {
-            let node = cooperative.machines[ChargerId(index)].charger.get_node_mut();
-            node.receive_statement(statement.as_bytes(), cooperative.time).unwrap();
-        }
-        compute_excess_wh_after_return(&mut cooperative)
-    });
-    assert_eq!(control, 0, "control");
-    assert_eq!(excess_wh, 0, "the office books no sale of reissued credit");
 }

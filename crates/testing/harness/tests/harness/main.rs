@@ -89,6 +89,7 @@ mod statements;
 mod stripped_backlogs;
 mod successor_logs;
 mod tariffs;
+mod terminal_seals;
 mod trips;
 mod validity;
 mod valley_digests;

@@ -10,7 +10,7 @@ use cowbridge_office::{
     AbandonedLogs, AccountKeys, Balances, ChargerLifecycle, CreditPositions, DutyKind, LateSales, LedgerKeyChanger,
     LogAbandoner, LogEnding, OfficeError, PlanPublisher, Replacements, ValidatorPlanner, ValidatorSets, list_duties,
 };
-use cowbridge_protocol::{ChargerId, DriverId, LedgerFormat, Operation, PublicRecord, Scope, TransferOrder};
+use cowbridge_protocol::{ChargerId, DriverId, LedgerFormat, Operation, Scope, TransferOrder};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
 use cowbridge_sync::{ReceiptStatus, Refusal};
 
@@ -71,13 +71,13 @@ fn assess_credit_wh(cooperative: &mut Cooperative, log: ChargerId) -> (i64, i64)
     credit.map_or((0, 0), |credit| (credit.waiting_wh, credit.in_doubt_wh))
 }
 
-fn list_late_payments_wh(cooperative: &mut Cooperative, log: ChargerId) -> Vec<u32> {
+pub fn list_late_payments_wh(cooperative: &mut Cooperative, log: ChargerId) -> Vec<u32> {
     let sales = LateSales::new(&mut cooperative.office).list_late_entries().unwrap().sales;
     sales.iter().filter(|sale| sale.charger == log).map(|sale| sale.session.paid_wh).collect()
 }
 
 #[track_caller]
-fn assert_cap_holds(cooperative: &mut Cooperative) {
+pub fn assert_cap_holds(cooperative: &mut Cooperative) {
     let balance = Balances::new(&mut cooperative.office).list_balances().unwrap()[DRIVER];
     assert!(balance.is_balanced() && balance.granted_wh == 8 * i64::from(OPENING_WH), "{balance:?}");
 }
@@ -456,6 +456,19 @@ pub fn abandon_cut_off_quorum(cooperative: &mut Cooperative) {
     abandon_logs(cooperative, ALL.map(ChargerId));
 }
 
+/// The cut-off quorum is only silent, and the treasurer names the seller.
+pub fn abandon_seller_after_silence(cooperative: &mut Cooperative) {
+    for _ in 0..9 {
+        REACHABLE
+            .into_iter()
+            .filter(|&index| index != SELLER.0)
+            .for_each(|index| _ = cooperative.buy_energy(DriverId(2), ChargerId(index), 100).unwrap());
+        run_days(cooperative, 1, &REACHABLE);
+    }
+    assert_eq!(LogAbandoner::new(&mut cooperative.office).list_blocked_logs(cooperative.time).unwrap(), [].into());
+    abandon_logs(cooperative, [SELLER]);
+}
+
 /// Every charger has sold, so the office knows that it runs.
 pub fn create_running_cooperative() -> Cooperative {
     let mut cooperative = Cooperative::new(&FOUNDING);
@@ -484,82 +497,16 @@ pub fn sell_on_other_branch(witnesses: &[u32]) -> Cooperative {
 }
 
 /// The office reissues all the credit after [`sell_on_other_branch`]. Its seal has reached nobody yet.
-/// Unless `is_reported`, the cut-off quorum is only silent, and the treasurer names the seller.
 pub fn sell_on_both_branches(is_reported: bool) -> Cooperative {
     let mut cooperative = sell_on_other_branch(&[]);
     if is_reported {
         abandon_cut_off_quorum(&mut cooperative);
     } else {
-        for _ in 0..9 {
-            REACHABLE
-                .into_iter()
-                .filter(|&index| index != SELLER.0)
-                .for_each(|index| _ = cooperative.buy_energy(DriverId(2), ChargerId(index), 100).unwrap());
-            run_days(&mut cooperative, 1, &REACHABLE);
-        }
-        assert_eq!(LogAbandoner::new(&mut cooperative.office).list_blocked_logs(cooperative.time).unwrap(), [].into());
-        abandon_logs(&mut cooperative, [SELLER]);
+        abandon_seller_after_silence(&mut cooperative);
     }
     run_days(&mut cooperative, 1, &REACHABLE);
     assert_eq!(get_reissued_wh(&cooperative, SELLER), i64::from(OPENING_WH));
     cooperative
-}
-
-#[test]
-fn returning_quorum_makes_no_other_branch_final_at_the_office_after_the_reissue() {
-    for is_reported in [true, false] {
-        let mut cooperative = sell_on_both_branches(is_reported);
-        (0..3).for_each(|_| gossip_separately(&mut cooperative, &ALL));
-        run_days(&mut cooperative, 3, &ALL);
-        assert!(cooperative.office.get_node().find_conviction(SELLER).is_some());
-        assert_cap_holds(&mut cooperative);
-        assert_eq!(Balances::new(&mut cooperative.office).list_balances().unwrap()[DRIVER].spent_wh, 0);
-    }
-}
-
-/// Gives the reachable chargers the office's records, except the public ones that `is_delivered` rejects.
-pub fn deliver_records(cooperative: &mut Cooperative, is_delivered: fn(&PublicRecord) -> bool) {
-    let replica = cooperative.office.get_node().get_replica();
-    let records = replica.get_held_records().iter().cloned().flatten().filter_map(|number| replica.read_record(number));
-    for record in records.filter(|record| record.value.read_public().as_ref().is_none_or(is_delivered)) {
-        for index in REACHABLE {
-            let node = cooperative.machines[ChargerId(index)].charger.get_node_mut();
-            node.receive_record(record.clone(), cooperative.time).unwrap();
-        }
-    }
-}
-
-/// The cut-off quorum returns before the office's seal reaches any charger. Returns by how much the driver's booked
-/// sales and the reissue together exceed the seller's escrow.
-pub fn compute_excess_wh_after_return(cooperative: &mut Cooperative) -> i64 {
-    let honest_chargers = Vec::from_iter(ALL.into_iter().filter(|&index| index != SELLER.0));
-    (0..3).for_each(|_| gossip_separately(cooperative, &honest_chargers));
-    run_days(cooperative, 3, &ALL);
-    let spent_wh = Balances::new(&mut cooperative.office).list_balances().unwrap()[DRIVER].spent_wh;
-    spent_wh + get_reissued_wh(cooperative, SELLER) - i64::from(OPENING_WH)
-}
-
-/// Without the closure, they would accept the other branch on the returning quorum's votes.
-#[test]
-fn validators_echo_a_successor_only_once_they_hold_the_closure() {
-    for has_late_closure in [false, true] {
-        let mut cooperative = sell_on_other_branch(&[]);
-        abandon_cut_off_quorum(&mut cooperative);
-        let mut deliver_and_report = |is_delivered| {
-            deliver_records(&mut cooperative, is_delivered);
-            (0..3).for_each(|_| gossip_separately(&mut cooperative, &REACHABLE));
-            REACHABLE.into_iter().for_each(|index| _ = cooperative.run_relay_contact(ChargerId(index)));
-            run_days(&mut cooperative, 1, &[]);
-            cooperative.replace_courier();
-            get_reissued_wh(&cooperative, SELLER)
-        };
-        assert_eq!(deliver_and_report(|record| !matches!(record, PublicRecord::ClosePlans(_))), 0);
-        if has_late_closure {
-            assert_eq!(deliver_and_report(|_| true), i64::from(OPENING_WH));
-        }
-        let excess_wh = compute_excess_wh_after_return(&mut cooperative);
-        assert!(excess_wh <= 0, "has_late_closure={has_late_closure}: excess_wh={excess_wh}");
-    }
 }
 
 /// Makes the seller, where the driver has an account, transfer 2 kWh to charger 5.

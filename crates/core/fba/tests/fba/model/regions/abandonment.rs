@@ -41,6 +41,10 @@ pub struct AbandonmentState {
     pub cited_head: Head,
     /// Indexed by copy of the office.
     pub reissued_credits: [Option<u32>; 2],
+    /// The head by which the credit was first reissued. The seal precedes the grants.
+    sealed_head: Option<Head>,
+    /// The prefix of the abandoned log that the office has finalized, up to its last sale.
+    booked_head: Head,
 }
 
 impl AbandonmentState {
@@ -51,6 +55,8 @@ impl AbandonmentState {
         has_moved: false,
         cited_head: Head::EMPTY,
         reissued_credits: [None; 2],
+        sealed_head: None,
+        booked_head: Head::EMPTY,
     };
 
     fn append_entry(mut self, log: usize, entry: u8) -> Self {
@@ -191,7 +197,22 @@ impl RegionModel {
         }
     }
 
-    /// Lists the states after a step of an honest origin, or after a copy of the office has reissued the credit.
+    /// Lists the states after the office has finalized a sale of the abandoned log. Models `find_booking_limit`.
+    fn list_booking_states(&self, state: &State) -> impl Iterator<Item = AbandonmentState> {
+        let office = state.abandonment;
+        let is_bookable = move |&head: &Head| {
+            let is_within_seal = office.sealed_head.is_none_or(|sealed| head.is_prefix_of(sealed));
+            !is_terminal(head)
+                && head != office.booked_head
+                && office.booked_head.is_prefix_of(head)
+                && (is_within_seal || self.has_defect(Defect::BookingBeyondSeal))
+                && self.can_finalize_at_office(state, ABANDONED_LOG, head)
+        };
+        let heads = self.cooperative.logs[ABANDONED_LOG].heads.iter().copied();
+        heads.filter(is_bookable).map(move |booked_head| AbandonmentState { booked_head, ..office })
+    }
+
+    /// Lists the states after a step of an honest origin, a booking, or a reissue by a copy of the office.
     pub(super) fn list_abandonment_states(&self, state: &State, is_adversarial: bool) -> Vec<State> {
         let Some(AbandonmentSpec { credit, is_origin_forking }) = self.cooperative.abandonment else {
             return Vec::new();
@@ -199,8 +220,17 @@ impl RegionModel {
         let mut states =
             if is_origin_forking { Vec::new() } else { self.list_origin_states(state, credit, is_adversarial) };
         let copies = (0..2).filter(|&copy| state.abandonment.reissued_credits[copy].is_none());
-        for (copy, head) in iproduct!(copies, self.list_terminal_heads(state)) {
+        if is_adversarial {
+            states.extend(self.list_booking_states(state));
+        }
+        let mut heads = self.list_terminal_heads(state);
+        // The office takes only a head on the branch that it follows.
+        heads.retain(|head| {
+            !head.conflicts_with(state.abandonment.booked_head) || self.has_defect(Defect::ReissueAfterOtherBranch)
+        });
+        for (copy, head) in iproduct!(copies, heads) {
             let mut reissued = state.abandonment;
+            reissued.sealed_head.get_or_insert(head);
             reissued.reissued_credits[copy] = Some(credit - count_sales(ABANDONED_LOG, head));
             states.push(reissued);
         }
@@ -228,15 +258,17 @@ impl RegionModel {
                 .any(|(cited, position)| cited.conflicts_with(position.final_head))
     }
 
-    /// Returns whether the office can book a sale whose credit it has reissued. It books the final prefix of the
-    /// abandoned log, and the entries up to a terminal head that a final entry cites. Any claim may reach it after the
-    /// reissue.
+    /// Returns whether the office has booked a sale whose credit it has reissued. It books its final prefix of the
+    /// abandoned log, and the entries up to a terminal head that a final entry cites. Any claim may reach a copy without
+    /// the seal.
     pub(super) fn can_book_reissued_credit(&self, state: &State) -> bool {
-        self.cooperative.abandonment.filter(|_| !self.cooperative.allows_double_booking).is_some_and(|spec| {
+        self.cooperative.abandonment.is_some_and(|spec| {
             let is_reissued = |head| self.sum_reissued_credit(state) + count_sales(ABANDONED_LOG, head) > spec.credit;
             let mut heads = self.cooperative.logs[ABANDONED_LOG].heads.iter().copied();
-            heads.any(|head| is_reissued(head) && self.can_finalize_at_office(state, ABANDONED_LOG, head))
+            is_reissued(state.abandonment.booked_head)
                 || self.list_final_cited_heads(state).any(|head| is_terminal(head) && is_reissued(head))
+                || (self.cooperative.has_copy_without_seal
+                    && heads.any(|head| is_reissued(head) && self.can_finalize_at_office(state, ABANDONED_LOG, head)))
         })
     }
 

@@ -60,12 +60,14 @@ impl RegionModel {
                 let echo = position.get_claim(VotePhase::Echoed);
                 position.is_lost[VotePhase::Echoed as usize] && echo != head && head.is_prefix_of(echo)
             });
-        // The seal, which lets ratifiers go beyond the cited head, is not modeled for an abandoned log.
-        let exceeds_cited_head = iproduct!(self.list_followers(), list_final_heads(state, log))
-            .any(|(node, head)| !self.is_within_cited_head(state, log, node, head));
-        has_unrecoverable_echo
-            || exceeds_cited_head
-            || self.list_followers().map(|node| state.logs[log][node].final_head).all_equal()
+        // The seal, which lets ratifiers go beyond the cited head, is not modeled for an abandoned log. So only the
+        // entries within that head must converge.
+        let is_ratifiable = |head| self.list_followers().all(|node| self.is_within_cited_head(state, log, node, head));
+        let final_heads = self.list_followers().map(|node| state.logs[log][node].final_head);
+        let prefixes =
+            final_heads.clone().flat_map(|head| (1..=head.get_length()).map(move |length| head.get_prefix(length)));
+        has_unrecoverable_echo || { prefixes }
+            .all(|prefix| final_heads.clone().all(|it| prefix.is_prefix_of(it)) || !is_ratifiable(prefix))
     }
 
     fn has_certified_final_prefix(&self, state: &State, log: usize) -> bool {

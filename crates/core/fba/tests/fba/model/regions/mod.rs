@@ -132,6 +132,10 @@ pub enum Defect {
     UnclosedPlan,
     /// An office that lacks the cited head reissues what the last claims of the old validators have left.
     ReissueByLastClaims,
+    /// The office books whatever the validators decide, also beyond its seal.
+    BookingBeyondSeal,
+    /// The office reissues by the terminal head although it has booked another branch.
+    ReissueAfterOtherBranch,
     /// These rules need one claim fewer in that phase.
     LoweredThreshold(&'static [Rule], VotePhase),
 }
@@ -197,8 +201,9 @@ pub struct Cooperative {
     pub start_plans: Vec<usize>,
     /// Makes log 0 the successor of log 1.
     pub abandonment: Option<AbandonmentSpec>,
-    /// Disables [`SINGLE_BOOKING`], for a configuration in which a known issue violates it.
-    pub allows_double_booking: bool,
+    /// Extends [`SINGLE_BOOKING`] to a copy of the office that holds the decision and never gets the seal. Only the
+    /// validators' rules protect that one.
+    pub has_copy_without_seal: bool,
     /// A head of log 0 that is final at all honest nodes but the last one from the start.
     pub initial_head: Option<Head>,
     pub defect: Option<Defect>,
