@@ -248,3 +248,30 @@ fn charger_in_a_successor_log_is_replaced_with_its_credit_and_its_host() {
     assert_eq!(cooperative.get_statement(0, None).balance.escrow_wh, 0);
     assert_eq!(close_period(&cooperative), [7_500, 0]);
 }
+
+/// The charger sells 10 kWh before the import, and 20 kWh after it. Both sales are in the abandoned log.
+#[test]
+fn host_change_covers_the_last_sales_of_an_abandoned_log() {
+    let cases: [(&[&str], _); 5] = [
+        (&["C5,Inn,"], [300, 600]),
+        (&["C5,Inn,\nC5#5,Inn,"], [300, 600]),
+        (&["C5,Inn,yes"], [0, 900]),
+        (&["C5,Inn,", "C5,Inn,yes"], [0, 900]),
+        (&["C5,Inn,", "C5,Dairy,yes"], [900, 0]),
+    ];
+    for (files, expected_minor) in cases {
+        let mut cooperative = host_changes::create_cooperative();
+        cooperative.charge_car(0, 5, 10_000);
+        cooperative.spread_updates();
+        cooperative.call(build_decision(Some("C5")));
+        let import_rows = |cooperative: &Cooperative, rows| {
+            let file = crate::cooperative::build_file(&format!("charger_id,payee,takes_earnings\n{rows}"));
+            cooperative.call(cowbridge_office_service::imports::ImportChargers(file));
+        };
+        import_rows(&cooperative, files[0]);
+        cooperative.charge_car(0, 5, 20_000);
+        (0..3).for_each(|_| _ = cooperative.spread_updates());
+        files[1..].iter().for_each(|rows| import_rows(&cooperative, rows));
+        assert_eq!(close_period(&cooperative), expected_minor, "files={files:?}");
+    }
+}

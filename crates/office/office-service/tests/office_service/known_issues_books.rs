@@ -4,13 +4,12 @@
 use std::sync::atomic::Ordering;
 
 use cowbridge_office_service::bank::ImportBankFile;
-use cowbridge_office_service::imports::ImportChargers;
 use cowbridge_office_service::reports::{ListPayouts, Reconcile};
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::{Cooperative, build_file};
-use crate::host_changes::{close_period, create_cooperative, set_host};
+use crate::host_changes::{close_period, create_cooperative};
 use crate::simulated_bank::format_iban;
 
 #[test]
@@ -92,25 +91,6 @@ fn damaged_amount_of_a_matched_transaction_is_a_discrepancy() {
     });
     assert!(control, "control");
     assert!(is_detected, "reconcile detects the damage");
-}
-
-#[test]
-#[should_panic(expected = "the new host is paid")]
-fn host_change_covers_the_last_sales_of_an_abandoned_log() {
-    let [control, payables_minor] = [true, false].map(|names_old_log| {
-        let mut cooperative = create_cooperative();
-        cooperative.spread_updates();
-        cooperative.call(crate::abandonments::build_decision(Some("C5")));
-        if names_old_log {
-            cooperative.call(ImportChargers(build_file("charger_id,payee\nC5#5,Inn")));
-        }
-        set_host(&cooperative, "Inn");
-        cooperative.charge_car(0, 5, 10_000);
-        (0..3).for_each(|_| _ = cooperative.spread_updates());
-        close_period(&cooperative)
-    });
-    assert_eq!(control, [0, 300], "control");
-    assert_eq!(payables_minor, control, "the new host is paid");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Changes of a charger's host. What the charger earned before a change stays with the former host, whenever it is booked.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 use cowbridge_office::{HostEvent, HostEventKind};
 use cowbridge_protocol::ChargerId;
@@ -101,6 +102,27 @@ impl<'a> Hosts<'a> {
         let earnings_payee = if mistake.is_some() { &payee } else { &former_payee }.clone();
         let first_entry = row.first_entry;
         Ok(Some(HostChange { charger: name, former_payee, payee, earned_minor, earnings_payee, first_entry }))
+    }
+
+    /// Repeats `change` for the charger's abandoned logs, in which it sells until the decision reaches it. It leaves out
+    /// those that have another host than the former one. The `events` to sign are by log.
+    pub fn change_abandoned_logs(
+        self,
+        change: &HostChange,
+        events: &mut BTreeMap<ChargerId, Vec<HostEvent>>,
+        time: i64,
+    ) -> Result<Vec<HostChange>> {
+        let (payee, takes_earnings) = (&change.payee, change.earnings_payee == change.payee);
+        let sql = "SELECT charger, payee FROM chargers JOIN sites USING (name) WHERE name = ? || '#' || charger";
+        let mut changes = Vec::new();
+        for (log, host) in self.treasury.query_rows::<(ChargerId, String)>(sql, [&change.charger])? {
+            let last_tenure = Tenures::new(self.treasury).list_tenures(log)?.pop().filter(|_| host == *payee);
+            if last_tenure.map_or(host, |tenure| tenure.payee) == change.former_payee {
+                let row = HostRow { payee, takes_earnings, first_entry: None, former_payee: None };
+                changes.extend(self.change_host(log, &row, events.entry(log).or_default(), time)?);
+            }
+        }
+        Ok(changes)
     }
 
     /// Returns the tenure that is to end before `first_entry`, unless there is none or it has that reading already.

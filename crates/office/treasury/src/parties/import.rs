@@ -183,6 +183,11 @@ impl<'a> CsvImporter<'a> {
             let sql = "SELECT payee, vat_number FROM host_vat_numbers WHERE payee = ?";
             summary.kept_vat_numbers.extend(self.treasury.find_row::<(String, String)>(sql, [payee])?);
         }
+        for index in 0..host_changes.len() {
+            let changes =
+                Hosts::new(self.treasury).change_abandoned_logs(&host_changes[index], &mut host_events, time)?;
+            host_changes.extend(changes);
+        }
         host_events.retain(|_, events| !events.is_empty());
         ChargerIndex::new(self.treasury).copy_sites()?;
         Periods::new(self.treasury).freeze_locations()?;
