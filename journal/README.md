@@ -80,6 +80,7 @@ One file per design decision, by area: the problem, every option with its number
 - [Installing a charger exactly once](decisions/charger/installation.md)
 - [The node as five parts](decisions/charger/node-structure.md)
 - [Identifiers, names and the parts of the replica](decisions/charger/layout.md)
+- [The design review of 0.4.0, item by item](decisions/charger/design-review.md)
 - [Journal, snapshot, archive and guard](decisions/charger/storage.md)
 - [Bounding a charger's memory](decisions/charger/bounded-state.md)
 - [Making a contact cheap](decisions/charger/contact-cost.md)

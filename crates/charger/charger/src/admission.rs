@@ -46,7 +46,10 @@ pub(crate) enum AdmissionDecision {
 
 /// Decides on a new connection. Making it wait, instead of evicting a younger contact, bounds the rate at which
 /// reconnecting peers can turn the pool over.
-pub(crate) fn find_opening_vacancy(contacts: impl Iterator<Item = Admission> + Clone, time: i64) -> AdmissionDecision {
+pub(crate) fn decide_opening_admission(
+    contacts: impl Iterator<Item = Admission> + Clone,
+    time: i64,
+) -> AdmissionDecision {
     let members = contacts.filter(|member| member.pool == Pool::Opening);
     if members.clone().count() < MAX_OPENING_CONTACT_COUNT {
         return AdmissionDecision::Available;

@@ -14,7 +14,9 @@ use cowbridge_protocol::ChargerId;
 use cowbridge_sync::ContactError;
 
 use crate::Charger;
-use crate::admission::{Admission, AdmissionDecision, MAX_OPENING_BYTES, Pool, find_opening_vacancy, select_eviction};
+use crate::admission::{
+    Admission, AdmissionDecision, MAX_OPENING_BYTES, Pool, decide_opening_admission, select_eviction,
+};
 use crate::contact::{ChargerContact, Progress};
 
 /// Identifies a contact until the charger restarts. Later contacts compare greater.
@@ -200,7 +202,7 @@ impl Charger {
     /// Admits a new link that carries `window_bytes`. Returns `None` while too many other links are new: the caller
     /// keeps this one and all later ones waiting, in order, and tries again.
     pub fn accept_contact(&mut self, window_bytes: u32, time: i64) -> Result<Option<ContactId>, ContactError> {
-        match find_opening_vacancy(self.scheduler.list_admissions(), time) {
+        match decide_opening_admission(self.scheduler.list_admissions(), time) {
             AdmissionDecision::Available => {}
             AdmissionDecision::AfterEvicting(evicted) => self.scheduler.evict_contact(evicted),
             AdmissionDecision::Unavailable => return Ok(None),

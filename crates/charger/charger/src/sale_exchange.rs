@@ -16,7 +16,7 @@ const MAX_ORDER_COUNT: usize = 8;
 const FIRST_QUOTE_WIRE_VERSION: u32 = 4;
 
 /// Each step of the sale happens at most once per contact, in this order.
-#[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd, strum::IntoStaticStr)]
 enum Step {
     #[default]
     Vouchers,
@@ -70,8 +70,10 @@ impl SaleExchange {
     }
 
     fn advance_step(&mut self, step: Step, next_step: Step) -> Result<(), ContactError> {
-        let is_in_order = std::mem::replace(&mut self.next_step, next_step) <= step;
-        is_in_order.then_some(()).ok_or(ContactError::Protocol("a step of the sale is repeated or out of order"))
+        let earliest_step = std::mem::replace(&mut self.next_step, next_step);
+        (earliest_step <= step)
+            .then_some(())
+            .ok_or(ContactError::UnexpectedMessage { phase: earliest_step.into(), message: step.into() })
     }
 
     /// Handles one message of the sale, and sends the replies. Everything that they report is durable.
@@ -83,6 +85,7 @@ impl SaleExchange {
         is_connector_available: &dyn Fn(u16) -> bool,
         time: i64,
     ) -> Result<(), ContactError> {
+        let message_name = message.get_name();
         let reply = match (message, self.customer) {
             (Message::Vouchers(requests), _) if requests.len() <= MAX_VOUCHER_REQUEST_COUNT => {
                 self.advance_step(Step::Vouchers, Step::Tariffs)?;
@@ -188,7 +191,10 @@ impl SaleExchange {
                 link.try_send(&Message::AccountReport(report.into()), link.count_remaining_bytes() / 2);
                 return Ok(());
             }
-            _ => return Err(ContactError::Protocol("a request is oversized, or comes from no authenticated customer")),
+            (_, customer) => {
+                let phase = if customer.is_some() { self.next_step.into() } else { "Unauthenticated" };
+                return Err(ContactError::UnexpectedMessage { phase, message: message_name });
+            }
         };
         link.send(&reply)
     }

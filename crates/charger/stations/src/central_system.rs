@@ -11,7 +11,7 @@ use crate::connectors::ConnectorState;
 use crate::faults::FaultTracker;
 use crate::frame::{Frame, FrameError, Version, encode_result};
 use crate::ledger::{Close, OpenSession};
-use crate::link::Link;
+use crate::link::StationLink;
 use crate::maintenance::{Maintenance, MaintenanceError, MaintenanceRequest, MaintenanceResult};
 use crate::message::{Message, Report, parse_time};
 use crate::report_timer::ReportTimer;
@@ -60,7 +60,7 @@ pub struct CentralSystem {
     faults: FaultTracker,
     maintenance: Option<Maintenance>,
     signed_values: SignedValueQueue,
-    links: BTreeMap<String, Link>,
+    links: BTreeMap<String, StationLink>,
     frames: Vec<(String, String)>,
     call_count: u64,
     /// Converts the caller's monotonic clock to that of the state. `None` until the first input.
@@ -120,7 +120,7 @@ impl CentralSystem {
         let now = self.convert_time(now);
         self.handle_disconnect(station_id);
         if let Some(station) = self.config.find_station(station_id) {
-            let link = Link::new(version, list_setup_commands(&self.config, station, &self.state, version), now);
+            let link = StationLink::new(version, list_setup_commands(&self.config, station, &self.state, version), now);
             self.links.insert(station.id.clone(), link);
         }
     }
@@ -262,7 +262,7 @@ impl CentralSystem {
         let link = self.links.get_mut(station_id).expect("the caller found the link");
         let version = link.version;
         if matches!(message, Message::Boot) {
-            *link = Link::new(version, list_setup_commands(&self.config, station, &self.state, version), now);
+            *link = StationLink::new(version, list_setup_commands(&self.config, station, &self.state, version), now);
             link.has_booted = true;
             self.state.apply_boot(station);
             self.faults.record_boot(station_id);
@@ -280,7 +280,7 @@ impl CentralSystem {
             }
             link.clock.record_report(parse_time(&report.timestamp), report.is_offline, now);
         }
-        let Link { connected_at, is_queue_quiet, available_time, .. } = *link;
+        let StationLink { connected_at, is_queue_quiet, available_time, .. } = *link;
         let restarted_at = self.state.restarted_at;
         let context = &Context {
             config: &self.config,
@@ -322,7 +322,7 @@ impl CentralSystem {
             Message::Statuses(reports, errors) => {
                 for report in reports {
                     let connector = station.find_connector(report.ocpp_id);
-                    let is_out_of_service = |link: &Link, state: &State| {
+                    let is_out_of_service = |link: &StationLink, state: &State| {
                         connector.is_some_and(|it| {
                             link.get_connector_state(state, station_id, it) >= ConnectorState::Unavailable
                         })

@@ -37,7 +37,7 @@ const STATUS_POLL_INTERVAL_S: u64 = 60;
 const BOOT_TIMEOUT_S: u64 = 2;
 
 /// Times are monotonic seconds.
-pub(crate) struct Link {
+pub(crate) struct StationLink {
     pub version: Version,
     /// When it began, or resumed after a pause of this process.
     pub connected_at: u64,
@@ -130,7 +130,7 @@ struct Monitor {
     next_stop_at: u64,
 }
 
-impl Link {
+impl StationLink {
     pub fn new(version: Version, setup_commands: Vec<Command>, now: Time) -> Self {
         Self {
             version,

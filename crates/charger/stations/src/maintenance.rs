@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::command::Command;
 use crate::config::Config;
 use crate::connectors::ConnectorState;
-use crate::link::Link;
+use crate::link::StationLink;
 use crate::state::State;
 
 /// A station that hangs confirms no stop, and is the one that needs a reset. Its sessions close at their last readings.
@@ -115,7 +115,7 @@ impl Maintenance {
     pub fn poll_result(
         &mut self,
         state: &mut State,
-        links: &mut BTreeMap<String, Link>,
+        links: &mut BTreeMap<String, StationLink>,
         now: u64,
     ) -> Option<MaintenanceResult> {
         let Some(link) = links.get_mut(&self.station_id) else {

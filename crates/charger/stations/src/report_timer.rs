@@ -1,7 +1,7 @@
 //! Decides when to stop waiting for a station's start or stop message.
 
 use crate::config::Config;
-use crate::link::Link;
+use crate::link::StationLink;
 
 /// Times are monotonic seconds.
 #[derive(Clone, Copy)]
@@ -22,7 +22,7 @@ impl ReportTimer {
     ///
     /// `timeout_s` restarts with each connection, so that the station can first send its queue. A station that keeps
     /// reconnecting gets twice that time in total.
-    pub fn poll_overdue(&mut self, link: Option<&mut Link>, timeout_s: u64, config: &Config, now: u64) -> bool {
+    pub fn poll_overdue(&mut self, link: Option<&mut StationLink>, timeout_s: u64, config: &Config, now: u64) -> bool {
         let polled_at = std::mem::replace(&mut self.polled_at, now);
         if now - self.since > config.offline_timeout_s.into() {
             return true;

@@ -19,13 +19,13 @@ pub(crate) struct Context<'a> {
     pub station: &'a StationConfig,
     pub restarted_at: u64,
     pub connected_at: u64,
-    /// See [`Link::is_queue_quiet`](crate::link::Link::is_queue_quiet).
+    /// See [`StationLink::is_queue_quiet`](crate::link::StationLink::is_queue_quiet).
     pub is_queue_quiet: bool,
     /// See [`StationClock::is_current`](crate::station_clock::StationClock::is_current).
     pub is_clock_current: bool,
     /// See [`StationClock::get_report_age_s`](crate::station_clock::StationClock::get_report_age_s).
     pub report_age_s: u64,
-    /// See [`Link::available_time`](crate::link::Link::available_time).
+    /// See [`StationLink::available_time`](crate::link::StationLink::available_time).
     pub available_time: Option<i64>,
     pub now: Time,
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::Config;
 use crate::connectors::ConnectorState;
 use crate::frame::Version;
-use crate::link::Link;
+use crate::link::StationLink;
 use crate::meter::Meter;
 use crate::state::{Flag, State};
 use crate::suspensions::Suspensions;
@@ -140,7 +140,7 @@ impl Status {
     pub(crate) fn new(
         config: &Config,
         state: &State,
-        links: &BTreeMap<String, Link>,
+        links: &BTreeMap<String, StationLink>,
         suspensions: &Suspensions,
         maintained_connectors: &[u16],
     ) -> Self {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use cowbridge_audit::{LedgerRow, Outcome, RunRecord};
 use cowbridge_office::DEFAULT_DRIVER_LIMIT_WH;
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, HOUR_S};
 use cowbridge_scenario::{Fault, FaultKind, Scenario, build_demo_scenario};
 use cowbridge_slices::{QuorumPlan, TrafficHistory, plan_default};
 use cowbridge_testbed::cluster::Setup;
@@ -16,7 +16,6 @@ use super::replay::{print_report, save_quorum_sets};
 
 const SEED: u64 = 1;
 const ALLOWANCE_DAY_COUNT: f64 = 3.0;
-const HOUR_S: i64 = 3_600;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -1,4 +1,4 @@
-//! Identifiers that cannot be confused with each other, or with a length, a count or an amount.
+//! Identifiers that cannot be confused with each other, or with a length, a count or an amount, and the units of time.
 //!
 //! Each is serialized, printed, hashed and ordered as its number, and indexes a slice directly:
 //!
@@ -16,6 +16,10 @@ use std::ops::{Index, IndexMut, Range};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+
+/// Times are Unix seconds, so every day has this length.
+pub const DAY_S: i64 = 24 * HOUR_S;
+pub const HOUR_S: i64 = 3_600;
 
 macro_rules! define_id {
     ($(#[$attribute:meta])* $name:ident) => {

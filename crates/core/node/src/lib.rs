@@ -4,7 +4,7 @@
 //! Everything that a [`Node`] signs, reports or acts on is in its rollback guard first.
 //! See `docs/reference/storage.md`.
 //!
-//! A node has eight parts. Each keeps its fields private, and uses only the parts above it.
+//! A node has seven parts. Each keeps its fields private, and uses only the parts above it.
 //!
 //! | Part | Holds |
 //! | --- | --- |
@@ -14,7 +14,6 @@
 //! | `consensus` | Each valley's committee, other branches, and the own statements |
 //! | `checkpoints` | Each valley's certificate, and the proposals that collect signatures |
 //! | `gossip` | When updates arrived, and what phones have taken |
-//! | `monitor` | At the office: how long entries have waited for finality, and for whom |
 //! | `releases` | The pieces of published release files |
 
 mod checkpoints;
@@ -23,7 +22,6 @@ mod error;
 mod evidence;
 mod gossip;
 mod identity;
-mod monitor;
 mod node;
 mod piece_file;
 mod releases;
@@ -31,10 +29,9 @@ mod replica;
 mod store;
 
 pub use checkpoints::Verdict;
-pub use consensus::{LastClaims, PlanStatus};
+pub use consensus::{LastClaims, PlanStatus, ValleyVotes};
 pub use error::{NodeError, Unavailable};
 pub use identity::Identity;
-pub use monitor::{AbsentValidators, ChargerActivity, FinalityStatus, PendingEntry, Timeouts};
 pub use node::{
     Contact, DEFAULT_MAX_APPLIED_LOG_COUNT, DEFAULT_MIN_FOLLOWED_LOG_COUNT, Disks, Durable, Event, IncompleteLog,
     KeyAbsence, LogStatus, MemberStatus, MissingEntryCause, Node, NodeStatus, Outbox, RateReader, RequestCutoff,

@@ -1,8 +1,7 @@
 //! The cooperative's past sessions, from which the office sizes rescue allowances.
 
-use cowbridge_ids::ChargerId;
+use cowbridge_ids::{ChargerId, DAY_S};
 
-const DAY_S: i64 = 86_400;
 /// A cap has to cover the variation of the debts, which grows with the square root of the demand.
 const CAP_EXPONENT: f64 = 0.5;
 /// Share of the mean demand that is added to every charger's, so that one without any gets a useful cap too.

@@ -81,7 +81,7 @@ pub use checkpoint::{
 };
 pub use codec::DecodeError;
 pub use compact_lengths::CompactLengths;
-pub use cowbridge_ids::{ChargerId, DriverId, RESERVE};
+pub use cowbridge_ids::{ChargerId, DAY_S, DriverId, HOUR_S, RESERVE};
 pub use crypto::{Hash, LedgerKey, PublicKey, SecretKey, Signable, Signature, Signed, Stream};
 pub use directory::{Directory, VerifyError, is_same_name};
 pub use epoch::{Epoch, RecordNumber};
@@ -129,7 +129,7 @@ pub use top_up::{
     WalletUpdate, merge_parts,
 };
 pub use transfer_list::{ListedItem, ListedKind, TransferList, decode_listed_items};
-pub use validator_plan::{Closure, ValidatorPlan, ValidatorPlans, ValidatorPolicy, ValidatorPolicyChange};
+pub use validator_plan::{PlanClosure, ValidatorPlan, ValidatorPlans, ValidatorPolicy, ValidatorPolicyChange};
 pub use valley_snapshot::{MAX_VALLEY_SNAPSHOT_BYTES, SnapshotDescriptor, SnapshotScope};
 pub use valleys::{Valley, ValleyIndex, Valleys};
 pub use value_pool::PoolSlot;

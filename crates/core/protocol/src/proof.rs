@@ -112,7 +112,7 @@ impl Attestation {
             }
             Self::ImpliedVote { statement, log, opening, path } => {
                 let statement = Statement::verify(directory, statement)?;
-                let is_implied = statement.find_single(*log).is_none()
+                let is_implied = statement.find_explicit_claim(*log).is_none()
                     && statement
                         .find_section(*log)
                         .is_some_and(|(section, _)| section.find_binding_phase(VotePhase::Voted) == VotePhase::Echoed);

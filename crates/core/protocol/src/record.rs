@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{Reader, encode};
 use crate::packed_top_up::{PACKED_TOP_UP_TAG, decode_top_up, encode_top_up};
 use crate::{
-    ChargerId, ChargerInfo, Claim, Closure, DriverId, Hash, KeyChange, KeyId, KeyPage, LedgerFormat, LedgerKey,
-    LedgerKeys, PublicKey, RecordMetadata, RecordNumber, SecretKey, Signable, Signature, Stream, ValidatorPlan,
+    ChargerId, ChargerInfo, Claim, DriverId, Hash, KeyChange, KeyId, KeyPage, LedgerFormat, LedgerKey, LedgerKeys,
+    PlanClosure, PublicKey, RecordMetadata, RecordNumber, SecretKey, Signable, Signature, Stream, ValidatorPlan,
     ValidatorPolicy, ValidatorPolicyChange,
 };
 
@@ -122,7 +122,7 @@ pub enum PublicRecord {
         format: LedgerFormat,
     },
     PlanValidators(ValidatorPlan),
-    /// A [`Closure`] as release 0.2.0 signed it. It does not say which logs are sealed.
+    /// A [`PlanClosure`] as release 0.2.0 signed it. It does not say which logs are sealed.
     CloseEarlierPlans {
         plan: RecordNumber,
     },
@@ -132,7 +132,7 @@ pub enum PublicRecord {
         info: ChargerInfo,
         plan: RecordNumber,
     },
-    ClosePlans(Closure),
+    ClosePlans(PlanClosure),
     /// Of `log`, which has stopped under a closed plan, only prefixes of `heads` may still be ratified. If it is
     /// abandoned, the office finalizes only those, under any plan.
     SealLog {

@@ -42,7 +42,7 @@ impl ValidatorPlan {
 
 /// Closes every plan that precedes `plan` in its valley. See [`Succession`](cowbridge_fba::Succession).
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Closure {
+pub struct PlanClosure {
     pub plan: RecordNumber,
     /// The `plan` of each earlier closure in the valley, for a party that lacks their records.
     pub earlier_ratifiers: Vec<RecordNumber>,
@@ -80,7 +80,7 @@ pub struct ValidatorPlans {
     /// By valley.
     founding_rules: Arc<BTreeMap<String, Arc<EchoRule>>>,
     /// By the plan that closes the earlier ones. `None` for a closure of release 0.2.0.
-    closures: BTreeMap<RecordNumber, Option<Closure>>,
+    closures: BTreeMap<RecordNumber, Option<PlanClosure>>,
     /// The plans whose closures the party has once held.
     guarded_closures: BTreeSet<RecordNumber>,
     /// The heads of each sealed log. They are empty until its seal has arrived.
@@ -125,7 +125,7 @@ impl ValidatorPlans {
         self.record_count += 1;
     }
 
-    pub(crate) fn insert_closure(&mut self, closure: &Closure) {
+    pub(crate) fn insert_closure(&mut self, closure: &PlanClosure) {
         closure.sealed_logs.iter().for_each(|&log| self.insert_seal(log, &[]));
         self.closures.insert(closure.plan, Some(closure.clone()));
         self.record_count += 1;
@@ -215,7 +215,7 @@ impl ValidatorPlans {
     }
 
     /// Returns the newest closure of `valley`, unless release 0.2.0 signed it.
-    pub fn find_closure(&self, valley: &str) -> Option<&Closure> {
+    pub fn find_closure(&self, valley: &str) -> Option<&PlanClosure> {
         self.list_plans(valley).rev().find_map(|(number, _)| self.closures.get(&number))?.as_ref()
     }
 

@@ -81,12 +81,12 @@ pub struct ConnectionPool {
     limits: ConnectionLimits,
     /// Oldest first.
     slots: Mutex<Vec<Slot>>,
-    vacancy: Condvar,
+    slot_freed: Condvar,
 }
 
 impl ConnectionPool {
     pub fn new(limits: ConnectionLimits) -> Self {
-        Self { limits, slots: Mutex::default(), vacancy: Condvar::new() }
+        Self { limits, slots: Mutex::default(), slot_freed: Condvar::new() }
     }
 
     /// Blocks until there is room for `stream`.
@@ -101,7 +101,7 @@ impl ConnectionPool {
             {
                 slot.evict_connection();
             }
-            self.vacancy.wait_for(&mut slots, EVICTION_RETRY_DELAY);
+            self.slot_freed.wait_for(&mut slots, EVICTION_RETRY_DELAY);
         }
         slots.push(Slot { stream: stream.clone(), phase: Phase::Opening(start) });
         Connection { stream, pool: self }
@@ -123,7 +123,7 @@ impl Connection<'_> {
             let established = slots.iter_mut().filter(|slot| slot.phase == Phase::Established);
             established.rev().skip(max_count).for_each(Slot::evict_connection);
         }
-        self.pool.vacancy.notify_one();
+        self.pool.slot_freed.notify_one();
     }
 
     /// Waits for the client's first byte, and then marks the connection as established.
@@ -147,7 +147,7 @@ impl Connection<'_> {
 impl Drop for Connection<'_> {
     fn drop(&mut self) {
         self.pool.slots.lock().retain(|slot| !Arc::ptr_eq(&slot.stream, &self.stream));
-        self.pool.vacancy.notify_one();
+        self.pool.slot_freed.notify_one();
     }
 }
 

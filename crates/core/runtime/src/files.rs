@@ -1,6 +1,4 @@
-//! The files that people carry between the office, chargers and phones.
-//!
-//! Layout: the line `cowbridge KIND VERSION`, then one checksummed frame with the value in postcard encoding.
+//! Reads and writes the files of [`cowbridge_files`] on disk.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
@@ -9,8 +7,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path};
 use std::sync::Arc;
 
+use cowbridge_files::{PortableFile, RosterFile};
 use cowbridge_node::{Identity, Network, NodeError};
-use cowbridge_phone::{PortableFile, RosterFile};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{DecodeError, Directory, Genesis, Record, VerifyError};
 use cowbridge_storage::FileDisk;

@@ -14,8 +14,8 @@ use std::str::FromStr;
 
 use age::secrecy::ExposeSecret;
 use age::x25519;
+use cowbridge_files::PortableFile;
 use cowbridge_node::Identity;
-use cowbridge_phone::PortableFile;
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{Signable, Signed};
 use serde::{Deserialize, Serialize};

@@ -4,7 +4,6 @@
 //! office and the testbed share one transport.
 
 mod child_process;
-mod client;
 mod connection_pool;
 mod error;
 mod files;
@@ -19,9 +18,8 @@ mod transport;
 mod watchdog;
 
 pub use child_process::{ChildProcess, exit_with_parent};
-pub use client::{PlugInReport, connect, run_plug_in, run_prepared_plug_in};
 pub use connection_pool::{Connection, ConnectionLimits, ConnectionPool, accept_connections};
-pub use cowbridge_phone::{PortableFile, RequestFile, RosterFile};
+pub use cowbridge_files::{PortableFile, RequestFile, RosterFile};
 pub use error::RuntimeError;
 pub use files::{
     FileFormat, FrameReader, GenesisFile, create_directory_with_only, create_empty_directory, read_toml,

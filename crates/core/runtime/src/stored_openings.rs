@@ -5,9 +5,9 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use cowbridge_files::RosterFile;
 use cowbridge_ledger::{Dependency, Founders};
 use cowbridge_node::{Identity, Network};
-use cowbridge_phone::RosterFile;
 use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{DecodeError, DriverId, Genesis, OpeningMember, OpeningsIndex, VerifyError};
 

@@ -1,10 +1,9 @@
 //! The scenario of `cowbridge demo`.
 
-use cowbridge_ids::ChargerId;
+use cowbridge_ids::{ChargerId, HOUR_S};
 
 use crate::{Contact, DAY_S, Fault, FaultKind, GeneratorOptions, Scenario, Topup, Visit, generate_scenario};
 
-const HOUR_S: i64 = 3_600;
 const EQUIVOCATING_CHARGER: ChargerId = ChargerId(7);
 const CRASHING_CHARGER: ChargerId = ChargerId(8);
 /// Chargers 0 to 5, which are honest and stay up.

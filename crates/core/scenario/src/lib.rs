@@ -17,6 +17,7 @@ mod tariff;
 mod write;
 
 use cowbridge_ids::{ChargerId, RESERVE};
+pub use cowbridge_ids::{DAY_S, HOUR_S};
 pub use cowbridge_tables::TableError;
 pub use demo::build_demo_scenario;
 pub use fault::{Fault, FaultKind};
@@ -28,7 +29,6 @@ pub use road::{ROAD_COLUMNS, Road, Season, parse_roads};
 use serde::{Deserialize, Serialize};
 pub use tariff::{BASE_PRICE_PERCENT, ChargerTariff, NIGHT_MINUTES};
 
-pub const DAY_S: i64 = 86_400;
 pub const DEFAULT_WINDOW_BYTES: u32 = 2_000_000;
 /// The finality sample has between this many and twice this many sessions, unless the scenario has fewer.
 const FINALITY_SAMPLE_SIZE: usize = 256;

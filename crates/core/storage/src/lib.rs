@@ -29,7 +29,9 @@ pub use fault_plan::{FaultKind, FaultPlan, FaultTiming};
 pub use file_disk::FileDisk;
 pub use frame_pool::FramePool;
 pub use memory_disk::MemoryDisk;
-pub use versioned::{decode_migrated, decode_stored, load_migrated, load_value, load_with, save_value};
+pub use versioned::{
+    decode_migrated, decode_stored, load_migrated, load_or_default, load_value, load_with, save_value,
+};
 
 /// Takes an offset and a length, and returns exactly that many bytes of one file.
 pub type FileReader = Box<dyn Fn(u64, usize) -> io::Result<Vec<u8>> + Send>;

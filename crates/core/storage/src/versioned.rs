@@ -27,6 +27,18 @@ pub fn load_value<T: DeserializeOwned>(disk: &dyn Disk, file: &str, version: u16
     })
 }
 
+/// Like [`load_value`], for a register that starts anew if it is absent or damaged.
+pub fn load_or_default<T: Default + DeserializeOwned>(
+    disk: &dyn Disk,
+    file: &str,
+    version: u16,
+) -> Result<T, StorageError> {
+    match load_value(disk, file, version) {
+        Err(StorageError::Corrupt { .. }) => Ok(T::default()),
+        result => result.map(Option::unwrap_or_default),
+    }
+}
+
 /// Like [`load_value`] with version 2, but also reads version 1 as the frozen type `V1`. The file keeps its version
 /// until it is next saved.
 pub fn load_migrated<T: DeserializeOwned, V1: DeserializeOwned + Into<T>>(

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::RecordSet;
 use crate::summary::{decode_runs, encode_runs};
 
-pub const MAX_SHORTFALL_LOG_COUNT: usize = 128;
-pub const MAX_SHORTFALL_RUN_COUNT: usize = 128;
+pub const MAX_MISSING_LOG_COUNT: usize = 128;
+pub const MAX_MISSING_RUN_COUNT: usize = 128;
 
 /// A [`RecordSet`] as (gap, length) per run.
 #[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -42,8 +42,8 @@ impl MissingDataReport {
 
     pub fn check_limits(self) -> Result<Self, DecodeError> {
         let (log_count, run_count) = (self.logs.len(), self.records.0.len());
-        require_range(log_count <= MAX_SHORTFALL_LOG_COUNT, "shortfall_log_count", log_count)?;
-        require_range(run_count <= MAX_SHORTFALL_RUN_COUNT, "shortfall_run_count", run_count)?;
+        require_range(log_count <= MAX_MISSING_LOG_COUNT, "missing_log_count", log_count)?;
+        require_range(run_count <= MAX_MISSING_RUN_COUNT, "missing_run_count", run_count)?;
         self.records.decode_set().map(|_| self)
     }
 }

@@ -56,7 +56,7 @@ pub use checkpoints::{
 };
 pub use evidence::{AccusationClass, EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT};
 pub use history::{
-    MAX_SHORTFALL_LOG_COUNT, MAX_SHORTFALL_RUN_COUNT, MissingDataReport, RecordRanges, RecordRequest,
+    MAX_MISSING_LOG_COUNT, MAX_MISSING_RUN_COUNT, MissingDataReport, RecordRanges, RecordRequest,
     compute_public_digest, list_public_numbers,
 };
 pub use key_pages::{

@@ -43,6 +43,8 @@ pub enum ContactError {
     Verify(#[from] VerifyError),
     #[error("the peer broke the protocol: {0}")]
     Protocol(&'static str),
+    #[error("the peer broke the protocol: message={message} is out of order or oversized in phase={phase}")]
+    UnexpectedMessage { phase: &'static str, message: &'static str },
     #[error("local storage failed: {0}")]
     Storage(String),
 }

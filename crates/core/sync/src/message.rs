@@ -55,7 +55,7 @@ pub enum ReceiptStatus {
     Late,
 }
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize, Serialize, strum::IntoStaticStr)]
 pub enum Message {
     Hello(Hello),
     Customer(Customer),
@@ -140,6 +140,11 @@ pub enum Message {
 }
 
 impl Message {
+    /// Returns the name of the variant.
+    pub fn get_name(&self) -> &'static str {
+        self.into()
+    }
+
     /// Turns a `CodedStatement` into the `Statement` that it stands for.
     pub(crate) fn expand_statement(self, decoder: &mut StatementDecoder) -> Result<Self, DecodeError> {
         match self {

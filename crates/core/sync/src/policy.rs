@@ -38,7 +38,7 @@ pub struct Limits {
     pub key_pages: Share,
     /// The same, for a bandwidth-limited charger. It needs only its own, but may be the only route to another charger.
     pub relayed_key_pages: Share,
-    /// A phone's report of a shortfall, and its request for further records.
+    /// A phone's report of missing data, and its request for further records.
     pub history_requests: Share,
     /// Certificates and proposals. More of them follow the entries, if bytes are left.
     pub checkpoints: Share,

@@ -6,13 +6,12 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, MAX_CHARGER_COUNT, Proof, Scope, Statement, VotePhase, prefetch_value};
+use cowbridge_protocol::{ChargerId, HOUR_S, MAX_CHARGER_COUNT, Proof, Scope, Statement, VotePhase, prefetch_value};
 use serde::{Deserialize, Serialize};
 
 use crate::Salt;
 use crate::policy::LIMITS;
 
-const HOUR_S: i64 = 3_600;
 /// Longer than updates need to cross the sparsest known network.
 const MAX_INTEREST_AGE_HOURS: u16 = 180 * 24;
 /// Anyone can claim an interest, so the statements that the charger of the contact does not request itself are bounded.
@@ -117,7 +116,7 @@ fn has_same_claims(left: &Statement, right: &Statement) -> bool {
         let lengths = left.list_sections().flat_map(|section| section.list_lengths(phase));
         lengths.eq(right.list_sections().flat_map(|section| section.list_lengths(phase)))
     };
-    VotePhase::ALL.into_iter().all(has_same_lengths) && left.list_singles() == right.list_singles()
+    VotePhase::ALL.into_iter().all(has_same_lengths) && left.list_explicit_claims() == right.list_explicit_claims()
 }
 
 impl StatementCache {

@@ -22,7 +22,7 @@ pub struct StatementQueue<'s> {
 }
 
 impl<'s> StatementQueue<'s> {
-    /// `flight` is the result of [`StatementCache::select_statement_batch`](crate::StatementCache::plan_flight).
+    /// `flight` is the result of [`StatementCache::select_statement_batch`](crate::StatementCache::select_statement_batch).
     pub fn new(flight: Vec<(u32, &'s Arc<Statement>)>, budget_bytes: usize) -> Self {
         Self {
             flight: flight.into_iter().map(Some).collect(),

@@ -87,7 +87,7 @@ pub struct Summary {
     /// From a charger: those against which it has evidence.
     pub convicted: Vec<ChargerId>,
     /// From a charger: entries that its quorum has accepted and that it lacks. This is its request for old entries.
-    /// From a phone: the same figure for the charger on whose behalf it asks, or 0 if its needs are not urgent.
+    /// From a phone: the same figure for the charger on whose behalf it asks, or 0 if its requests are not urgent.
     pub lag_entry_count: u32,
     /// From a charger that lags: one log of each valley that its own drivers wait for, most urgent first.
     pub priority_logs: Vec<ChargerId>,
@@ -98,14 +98,14 @@ pub struct Summary {
     /// From a low-traffic charger: it finalizes entries without the records that they cite, and its own log waits for
     /// none. Entries are then worth more to it than records that are not urgent.
     pub defers_records: bool,
-    /// From a charger: it has a visitor every few hours, so a report of its shortfall is soon repeated or obsolete.
+    /// From a charger: it has a visitor every few hours, so a report of its missing data is soon repeated or obsolete.
     pub is_busy: bool,
     /// From a charger. See [`compute_public_digest`](crate::compute_public_digest).
     pub public_digest: Option<[u8; 8]>,
     /// From a phone: where, in 256ths of all valleys, those start that it prefers when it cannot carry all.
     pub partition: u8,
     /// From a phone, most urgent first.
-    pub needs: Vec<EntryRequest>,
+    pub entry_requests: Vec<EntryRequest>,
     /// From a phone.
     pub needed_records: RecordSet,
     /// It travels in a message of its own, because it exceeds the limit of the extensions.
@@ -137,7 +137,7 @@ pub struct WireSummary {
     pub out_of_order_blocks: Vec<BlockRun>,
     pub is_low_traffic: bool,
     pub partition: u8,
-    pub needs: Vec<EntryRequest>,
+    pub entry_requests: Vec<EntryRequest>,
     pub needed_records: Vec<(u64, u64)>,
     pub extensions: Extensions,
 }
@@ -254,7 +254,7 @@ impl Summary {
             is_low_traffic: self.is_low_traffic,
             partition: self.partition,
             extensions,
-            needs: self.needs.clone(),
+            entry_requests: self.entry_requests.clone(),
             needed_records: encode_runs(&self.needed_records),
         })
     }
@@ -265,7 +265,7 @@ impl Summary {
             ("convicted_count", wire.convicted.len(), MAX_CHARGER_COUNT),
             ("priority_log_count", wire.priority_logs.len(), MAX_PRIORITY_LOG_COUNT),
             ("out_of_order_run_count", wire.out_of_order_blocks.len(), MAX_OUT_OF_ORDER_BLOCK_COUNT),
-            ("need_count", wire.needs.len(), MAX_CHARGER_COUNT),
+            ("entry_request_count", wire.entry_requests.len(), MAX_CHARGER_COUNT),
         ] {
             require_range(count <= maximum, field, count)?;
         }
@@ -289,7 +289,7 @@ impl Summary {
             public_digest: wire.extensions.read_field(PUBLIC_DIGEST_TAG),
             partition: wire.partition,
             extensions: wire.extensions,
-            needs: wire.needs,
+            entry_requests: wire.entry_requests,
             needed_records: decode_runs(&wire.needed_records)?,
             keys: Vec::new(),
             checkpoints: None,

@@ -2,7 +2,7 @@
 
 use cowbridge_office_service::inspection::{InspectMember, MemberActivity};
 use cowbridge_office_service::reports::GetStatement;
-use cowbridge_treasury::{SessionRow, Statement};
+use cowbridge_treasury::{MemberStatement, SessionRow};
 use maud::{Markup, html};
 
 use crate::view::View;
@@ -33,7 +33,7 @@ impl SessionState {
 }
 
 pub struct MemberHistory {
-    pub final_statement: Statement,
+    pub final_statement: MemberStatement,
     /// `None` if the member has no phone, or the office cannot answer now.
     pub activity: Option<MemberActivity>,
 }
@@ -54,7 +54,7 @@ impl MemberHistory {
     }
 
     /// Returns the statement with the pending sessions.
-    pub fn get_statement(&self) -> &Statement {
+    pub fn get_statement(&self) -> &MemberStatement {
         self.activity.as_ref().map_or(&self.final_statement, |activity| &activity.statement)
     }
 

@@ -9,7 +9,7 @@ use cowbridge_office_service::lookup::{BuildStatements, IssuedStatement, ListSta
 use cowbridge_office_service::{Actor, Execute};
 use cowbridge_protocol::DriverId;
 use cowbridge_treasury::{
-    Currency, HostStatement, Organization, PaymentRow, Payout, ProgressTracker, SessionRow, Statement, VatLine,
+    Currency, HostStatement, MemberStatement, Organization, PaymentRow, Payout, ProgressTracker, SessionRow, VatLine,
 };
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use zip::ZipWriter;
@@ -125,8 +125,8 @@ pub fn format_payment_state(payment: &PaymentRow) -> &str {
     }
 }
 
-fn render_member_statement(translator: &Translator, statement: &Statement) -> Markup {
-    let Statement { member, opening, closing, .. } = statement;
+fn render_member_statement(translator: &Translator, statement: &MemberStatement) -> Markup {
+    let MemberStatement { member, opening, closing, .. } = statement;
     let format_amount = |minor| format_money(translator, minor, statement.currency.as_ref());
     let close_time = statement.status.refresh_time.unwrap_or_default();
     let balances = [

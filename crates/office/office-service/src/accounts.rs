@@ -219,7 +219,7 @@ pub struct CloseAccount {
 }
 
 #[derive(Debug, Deserialize, Serialize)]
-pub struct Closure {
+pub struct AccountClosure {
     /// `None` for a member without a phone.
     #[serde(flatten)]
     pub change: Option<AccountChange>,
@@ -228,17 +228,17 @@ pub struct Closure {
 }
 
 impl Command for CloseAccount {
-    type Output = Closure;
+    type Output = AccountClosure;
     const SUPPORTS_DRY_RUN: bool = true;
 
-    fn run(self, context: &mut Context) -> anyhow::Result<Closure> {
+    fn run(self, context: &mut Context) -> anyhow::Result<AccountClosure> {
         let Context { books, is_dry_run, time, .. } = context;
         books.require_all_records()?;
         let members = Members::new(&books.treasury);
         let (row, mut drivers) = (members.get_member(&self.member)?, members.list_drivers(&self.member)?);
         if drivers.is_empty() {
             members.close_membership(&self.member)?;
-            return Ok(Closure { change: None, refund_minor: 0 });
+            return Ok(AccountClosure { change: None, refund_minor: 0 });
         }
         books.refresh(*time)?;
         let mut refund_minor = 0;
@@ -261,6 +261,6 @@ impl Command for CloseAccount {
                 .try_for_each(|driver| AccountKeys::new(&mut books.office).close_account(driver, *time))?;
             books.refresh(*time)?;
         }
-        Ok(Closure { change: Some(change), refund_minor: refund_minor.max(0) })
+        Ok(AccountClosure { change: Some(change), refund_minor: refund_minor.max(0) })
     }
 }

@@ -132,7 +132,7 @@ mod tests {
     fn connection_without_a_handshake_is_no_exchange_of_updates() {
         let (_root, service, _) = open_service();
         service.begin_contact(DEFAULT_WINDOW_BYTES).unwrap().abort().unwrap();
-        assert_eq!(service.read_office(|office| office.get_node().get_last_contact_time()).unwrap(), None);
+        assert_eq!(service.read_office(|office| office.get_monitor().get_last_contact_time()).unwrap(), None);
     }
 
     #[test]

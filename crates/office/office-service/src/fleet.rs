@@ -14,7 +14,7 @@ pub struct FleetReport {
     pub newest_format: LedgerFormat,
     /// `None` while the founding key is in use.
     pub ledger_key: Option<LedgerKeyStatus>,
-    /// Those in good standing.
+    /// The active ones.
     pub chargers: Vec<FleetRow>,
 }
 

@@ -58,7 +58,7 @@ impl Command for GetHealth {
             finality: AlarmMonitor::new(office).list_finality(time),
             validators: ValidatorSets::new(office).list_validators(),
             chargers,
-            last_contact_time: office.get_node().get_last_contact_time(),
+            last_contact_time: office.get_monitor().get_last_contact_time(),
         })
     }
 }
@@ -92,7 +92,7 @@ impl OfficeService {
         let report = self.call(Actor::Daemon, GetHealth)?;
         log_alarm_changes(&self.get_latest_health().alarms, &report.alarms);
         *self.latest_health.write() = report.into();
-        Ok(self.lock_books().office.get_node_mut().save_finality_monitor(self.get_time())?)
+        Ok(self.lock_books().office.save_monitor(self.get_time())?)
     }
 }
 

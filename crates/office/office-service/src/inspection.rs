@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 pub use cowbridge_office::PendingSession;
 use cowbridge_office::{CreditPositions, PendingEntries, Reserves};
-use cowbridge_treasury::{Members, Projections, Statement};
+use cowbridge_treasury::{MemberStatement, Members, Projections};
 use serde::{Deserialize, Serialize};
 
 use crate::{Command, Context, MemberCredit};
@@ -22,7 +22,7 @@ pub struct MemberActivity {
     /// The credit that waits at the office.
     pub reserve_wh: u32,
     /// As it will be once the pending payments and closes are final.
-    pub statement: Statement,
+    pub statement: MemberStatement,
     /// What a refund will then pay, if the account is closed and has credit.
     pub refund_minor: Option<i64>,
 }

@@ -3,8 +3,8 @@
 use cowbridge_treasury::banking::{BankAccounts, BankTransactionRow, PaymentInstructions};
 use cowbridge_treasury::{
     Backlog, ChargerDetails, ChargerIndex, ChargerRow, Currency, HostStatement, HostStatements, Journal, LagDay,
-    MemberRow, NetworkReports, OpenItems, Organization, Overviews, Paged, PaymentMatch, Payments, PeriodRow, Prices,
-    SearchPattern, Searcher, SessionKey, SessionRow, Standing, Statement, StatementSummary, Statements, Status,
+    MemberRow, MemberStatement, NetworkReports, OpenItems, Organization, Overviews, Paged, PaymentMatch, Payments,
+    PeriodRow, Prices, SearchPattern, Searcher, SessionKey, SessionRow, Standing, StatementSummary, Statements, Status,
     TariffRow, Treasury, TreasuryError, count_page_rows,
 };
 use serde::{Deserialize, Serialize};
@@ -188,7 +188,7 @@ pub struct BuildStatements {
 #[derive(Deserialize, Serialize)]
 #[serde(untagged)]
 pub enum IssuedStatement {
-    Member(Box<Statement>),
+    Member(Box<MemberStatement>),
     Host(Box<HostStatement>),
 }
 

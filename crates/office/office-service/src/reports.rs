@@ -7,8 +7,8 @@ use anyhow::ensure;
 use cowbridge_runtime::write_output_file;
 use cowbridge_treasury::{
     CdrExporter, CdrOperator, CdrSummary, Currency, Grant, Grants, HostStatements, Journal, MakeGoodRow, MemberRow,
-    Members, NetworkReports, Payable, Payments, Payout, Payouts, Periods, Prices, Reconciler, Reconciliation,
-    Statement, StatementSummary, Statements, Status, StrandedRow, Treasury,
+    MemberStatement, Members, NetworkReports, Payable, Payments, Payout, Payouts, Periods, Prices, Reconciler,
+    Reconciliation, StatementSummary, Statements, Status, StrandedRow, Treasury,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,9 +37,9 @@ pub struct GetStatement {
 }
 
 impl Query for GetStatement {
-    type Output = Statement;
+    type Output = MemberStatement;
 
-    fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<Statement> {
+    fn run(self, treasury: &Treasury, _: i64) -> anyhow::Result<MemberStatement> {
         Ok(Statements::new(treasury).build_statement(&self.member, self.period)?)
     }
 }

@@ -74,7 +74,7 @@ pub struct ServiceItem {
     pub update_time: Option<i64>,
 }
 
-/// Lists the problems of the chargers in good standing: worst first, and among equals the oldest first.
+/// Lists the problems of the active chargers: worst first, and among equals the oldest first.
 #[derive(Default, Deserialize, Serialize)]
 pub struct ListServiceItems {
     /// Selects one charger, by its name in the roster.

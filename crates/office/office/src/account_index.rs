@@ -15,12 +15,12 @@ pub(crate) struct AccountIndex {
 }
 
 impl AccountIndex {
-    /// Call it whenever a log may gain an account or lose its good standing.
+    /// Call it whenever a log may gain an account or become inactive.
     pub fn invalidate(&mut self) {
         self.stopped_logs = None;
     }
 
-    /// Indexes the new accounts. Returns the logs that are not in good standing.
+    /// Indexes the new accounts. Returns the logs that are not active.
     fn scan_logs(&mut self, node: &Node) -> BTreeSet<ChargerId> {
         let (replica, mut logs) = (node.get_replica(), BTreeSet::new());
         self.indexed_counts.resize(replica.count_logs() as usize, 0);

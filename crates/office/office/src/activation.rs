@@ -40,7 +40,7 @@ impl<'a> Fleet<'a> {
         (!PendingLogs::new(self.office).is_unissued(charger)).then_some(issue_time)
     }
 
-    /// Returns the issued chargers in good standing that have not reported that they read `format`. A stolen one is
+    /// Returns the issued, active chargers that have not reported that they read `format`. A stolen one is
     /// left out, because the key change that excludes it needs the activation.
     pub fn list_chargers_without(self, format: LedgerFormat) -> Vec<ChargerId> {
         let get_format =
@@ -51,7 +51,7 @@ impl<'a> Fleet<'a> {
         chargers.filter(|&charger| get_format(charger) < format).collect()
     }
 
-    /// Returns whether a charger in good standing has reported a release before format 3, which is not active yet. Such
+    /// Returns whether an active charger has reported a release before format 3, which is not active yet. Such
     /// a charger may still vote through old phones, and would ignore a closure, a seal or an annulment.
     pub(crate) fn has_outdated_charger(self) -> bool {
         let has_reported = |charger| self.find_charger_report(charger).is_some();

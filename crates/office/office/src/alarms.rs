@@ -3,14 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use cowbridge_node::{FinalityStatus, PendingEntry};
 use cowbridge_protocol::ChargerId;
 use cowbridge_scenario::DAY_S;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockCause, BlockedLog, BlockedLogs, ConnectorFaults, Fleet, Office, PendingLogs, Roads, ValidatorSets,
-    ValidatorStatuses, ValleyValidators,
+    BlockCause, BlockedLog, BlockedLogs, ConnectorFaults, FinalityStatus, Fleet, Office, PendingEntry, PendingLogs,
+    Roads, ValidatorSets, ValidatorStatuses, ValleyValidators,
 };
 
 /// Most urgent first.
@@ -219,12 +218,12 @@ impl<'a> AlarmMonitor<'a> {
                 charger: get_name(entry.log),
                 sequence: entry.sequence,
                 age_s: (time - entry.arrival_time).max(0),
-                is_overdue: time - entry.arrival_time > node.get_typical_timeouts().get_finality_s(),
+                is_overdue: time - entry.arrival_time > self.office.monitor.get_typical_timeouts().get_finality_s(),
                 awaited_validators: entry.awaited_validators.into_iter().map(get_name).collect(),
                 is_awaiting_first_plan: PendingLogs::new(self.office).is_pending(entry.log),
             }),
         };
-        node.list_finality_statuses().map(describe_valley).collect()
+        self.office.list_finality_statuses().map(describe_valley).collect()
     }
 
     pub fn list_alarms(self, time: i64) -> Vec<Alarm> {
@@ -313,18 +312,18 @@ impl<'a> AlarmMonitor<'a> {
                     overdue.len(),
                     members.len(),
                     status.valley,
-                    self.office.node.get_typical_timeouts().signature_s / DAY_S
+                    self.office.monitor.get_typical_timeouts().signature_s / DAY_S
                 );
-                Alarm { kind: AlarmKind::ValidatorsOverdue, subject: status.valley, message }
+                Alarm { kind: AlarmKind::ValidatorsOverdue, subject: status.valley.clone(), message }
             })
         })
     }
 
     /// Without contacts, entries can wait at the chargers while none waits at the office.
     fn find_isolation_alarm(self, time: i64) -> Option<Alarm> {
-        let idle_s = time - self.office.node.get_last_contact_time().or_else(|| self.find_first_issue_time())?;
+        let idle_s = time - self.office.monitor.get_last_contact_time().or_else(|| self.find_first_issue_time())?;
         let message = format!("No phone has exchanged updates with the office for {} days", idle_s / DAY_S);
-        (idle_s > self.office.node.get_typical_timeouts().get_finality_s()).then(|| Alarm {
+        (idle_s > self.office.monitor.get_typical_timeouts().get_finality_s()).then(|| Alarm {
             kind: AlarmKind::NoUpdates,
             subject: "office".into(),
             message,

@@ -102,7 +102,7 @@ impl<'a> Allowances<'a> {
         Ok(())
     }
 
-    /// Returns `cap_wh` for every charger in good standing.
+    /// Returns `cap_wh` for every active charger.
     pub fn assign_equal_caps(self, cap_wh: u32) -> BTreeMap<ChargerId, u32> {
         self.office.list_active_chargers().map(|charger| (charger, cap_wh)).collect()
     }

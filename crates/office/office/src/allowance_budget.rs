@@ -104,7 +104,7 @@ fn fit_caps(rows: &[AllowanceBalance], free_wh: i64) -> BTreeMap<ChargerId, u32>
 
 /// The allowances and losses on which a plan builds.
 pub struct AllowanceBasis {
-    /// For the chargers in good standing.
+    /// For the active chargers.
     rows: Vec<AllowanceBalance>,
     stopped_rows: Vec<AllowanceBalance>,
     forgiveness_wh: u64,
@@ -154,7 +154,7 @@ impl<'a> AllowancePlanner<'a> {
         Self { office }
     }
 
-    /// Returns a row for every charger in good standing, and the rows of the others.
+    /// Returns a row for every active charger, and the rows of the others.
     fn partition_allowances(&mut self) -> Result<(Vec<AllowanceBalance>, Vec<AllowanceBalance>), OfficeError> {
         let mut rows = BTreeMap::from_iter(
             AllowanceIssuer::new(self.office).list_allowance_balances()?.into_iter().map(|row| (row.charger, row)),

@@ -42,8 +42,7 @@ impl<'a> KeyIssues<'a> {
     /// so.
     pub fn require_unissued_key(self, charger: ChargerId) -> Result<(), OfficeError> {
         let replica = self.office.node.get_replica();
-        if self.office.get_registry()?.key_issue_times.contains_key(&charger) || has_signed(&self.office.node, charger)
-        {
+        if self.office.get_registry()?.key_issue_times.contains_key(&charger) || has_signed(self.office, charger) {
             return Err(OfficeError::KeyIssued(replica.get_directory().format_charger(charger)));
         }
         RecordStatus::new(self.office).require_all_records()

@@ -20,11 +20,15 @@ impl OfficeContact {
     /// Takes bytes from the phone and returns the bytes to send back. After an error, call [`Self::abort`].
     pub fn receive(&mut self, Committed(office): Committed, bytes: &[u8], time: i64) -> Result<Vec<u8>, ContactError> {
         self.0.push_input(bytes)?;
-        while let Some(event) = self.0.poll_event(office.get_node_mut(), time)? {
+        loop {
+            let commit_count = office.node.get_commit_count();
+            let Some(event) = self.0.poll_event(office.get_node_mut(), time)? else { break };
             match event {
                 Event::Sale(_) => return Err(ContactError::Protocol("the office sells no energy")),
                 Event::UpdatesReceived => _ = RecordRecovery::new(office).catch_up_registry(),
-                Event::Committed => {}
+                // The node puts off the commit of a small upload.
+                Event::Committed if office.node.get_commit_count() == commit_count => {}
+                Event::Committed => office.record_commit(time)?,
             }
         }
         Ok(self.0.take_output(office.node.make_durable()?))
@@ -34,6 +38,6 @@ impl OfficeContact {
     pub fn abort(&self, office: &mut Office, time: i64) -> Result<(), ContactError> {
         RecordRecovery::new(office).catch_up_registry();
         // A commit would count as an exchange of updates.
-        if self.is_done() || !self.0.is_gossiping() { Ok(()) } else { Ok(office.get_node_mut().commit(time)?) }
+        if self.is_done() || !self.0.is_gossiping() { Ok(()) } else { Ok(office.commit_ledger(time)?) }
     }
 }

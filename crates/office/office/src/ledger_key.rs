@@ -145,7 +145,7 @@ impl<'a> LedgerKeyChanger<'a> {
         let statuses = crate::ValidatorStatuses::new(self.office, []);
         let list_validators =
             |status| Vec::from_iter(NeededSets::new(self.office, &statuses, &status).list_needed_retired_validators());
-        self.office.node.list_plan_statuses().flat_map(list_validators).collect()
+        self.office.list_plan_statuses().flat_map(list_validators).collect()
     }
 
     fn sign_change(&mut self, time: i64) -> Result<bool, OfficeError> {

@@ -20,12 +20,13 @@ use crate::guard::RecordGuard;
 use crate::planning::Planning;
 use crate::signing::SigningState;
 use crate::{
-    AccountReader, ChargerOutages, IssuedGrant, OfficeError, RecordRecovery, RecordStatus, Registry, Settlements,
-    normalize_identifier,
+    AccountReader, ChargerOutages, FinalityMonitor, IssuedGrant, OfficeError, RecordRecovery, RecordStatus, Registry,
+    Settlements, normalize_identifier,
 };
 
 pub struct Office {
     pub(crate) node: Node,
+    pub(crate) monitor: FinalityMonitor,
     pub(crate) openings: Arc<Openings>,
     pub(crate) registry: Registry,
     pub(crate) books: Books,
@@ -78,10 +79,12 @@ impl Office {
         // Release 0.3.0 took them from any visitor.
         guard.known.remove(FOUNDING_NUMBERS);
         node.set_guarded_data(guard.encode());
-        node.resume_finality_monitor(time);
+        let mut monitor = FinalityMonitor::open(node.get_data_disk()).map_err(NodeError::from)?;
+        monitor.resume(node.get_replica(), time);
         let (registry, books) = (Registry::new(&openings), Books::default());
         let mut office = Self {
             node,
+            monitor,
             openings,
             registry,
             books,

@@ -55,7 +55,7 @@ pub(crate) fn find_last_activity_time(
     outages: &[Outage],
     time: i64,
 ) -> Option<i64> {
-    let activity = office.node.get_charger_activities().get(&charger).filter(|activity| activity.has_signed())?;
+    let activity = office.monitor.get_charger_activities().get(&charger).filter(|activity| activity.has_signed())?;
     let start_time = office.node.get_replica().get_directory().get_roster().start_time;
     let statement_time = activity.statement_minute.map(|minute| start_time + 60 * i64::from(minute));
     let declared = outages.iter().filter(|outage| outage.cause == OutageCause::Declared && outage.start_time <= time);

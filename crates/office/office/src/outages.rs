@@ -49,7 +49,7 @@ impl<'a> ChargerOutages<'a> {
         self.office.node.get_replica().get_directory().get_outages()
     }
 
-    /// Returns the outages of chargers in good standing that have not ended, by charger.
+    /// Returns the outages of active chargers that have not ended, by charger.
     pub fn list_outages(self, time: i64) -> Vec<(ChargerId, Outage)> {
         self.get_outages().list_current(time).filter(|&(charger, _)| self.office.node.is_active(charger)).collect()
     }

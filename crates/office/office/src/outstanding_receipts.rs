@@ -67,13 +67,13 @@ impl<'a> OutstandingReceipts<'a> {
     }
 
     fn get_statement_time(self, log: ChargerId) -> i64 {
-        let minute = self.office.node.get_charger_activities().get(&log).and_then(|it| it.statement_minute);
+        let minute = self.office.monitor.get_charger_activities().get(&log).and_then(|it| it.statement_minute);
         self.limit_to_arrival(log, minute.map(|minute| self.get_founding_time() + 60 * i64::from(minute)))
     }
 
     /// A charger whose clock is ahead must not count as heard after its last signature arrived.
     fn limit_to_arrival(self, log: ChargerId, signing_time: Option<i64>) -> i64 {
-        let arrival_time = self.office.node.get_charger_activities().get(&log).map(|it| it.signature_time);
+        let arrival_time = self.office.monitor.get_charger_activities().get(&log).map(|it| it.signature_time);
         signing_time.map_or(self.get_founding_time(), |time| time.min(arrival_time.unwrap_or(time)))
     }
 

@@ -116,7 +116,7 @@ impl<'a> PendingEntries<'a> {
         PendingSales { sessions, closes, debt_changes }
     }
 
-    /// Returns the driver's sales that are expected to become final: those at chargers in good standing.
+    /// Returns the driver's sales that are expected to become final: those at active chargers.
     pub fn list_pending_sales_of(self, driver: DriverId) -> Vec<(ChargerId, PendingSales)> {
         let replica = self.office.node.get_replica();
         let has_account = |&charger: &ChargerId| {

@@ -48,7 +48,7 @@ impl<'a> ReleasePublisher<'a> {
         self.office.sign_public(&PublicRecord::PublishRelease(publication), time).map(drop)
     }
 
-    /// Lists the issued chargers in good standing that have not reported the newest published version.
+    /// Lists the issued, active chargers that have not reported the newest published version.
     pub fn list_outdated_chargers(&self) -> Vec<ChargerId> {
         let Some(version) = self.get_publication().files.iter().map(|file| file.version).max() else {
             return Vec::new();

@@ -81,10 +81,10 @@ impl<'a> Destinations<'a> {
     /// Returns whether `charger` was enrolled for a replacement that no longer holds, and has signed nothing.
     pub fn is_abandoned_successor(self, charger: ChargerId) -> bool {
         let directory = self.office.node.get_replica().get_directory();
-        directory.find_withdrawn_predecessor(charger).is_some() && !has_signed(&self.office.node, charger)
+        directory.find_withdrawn_predecessor(charger).is_some() && !has_signed(self.office, charger)
     }
 
-    /// Returns the chargers in good standing that a wallet should send no credit to. Every answer to a wallet has
+    /// Returns the active chargers that a wallet should send no credit to. Every answer to a wallet has
     /// them, so this does not scan the roster.
     pub fn list_unavailable_chargers(self) -> UnavailableChargers {
         let (office, directory) = (self.office, self.office.node.get_replica().get_directory());
@@ -112,7 +112,7 @@ impl<'a> Destinations<'a> {
         candidates.find(|&id| self.can_hold_credit(id)).unwrap_or(charger)
     }
 
-    /// Returns installed chargers in good standing with a weight each, heaviest first: the successor of `stranded_at`,
+    /// Returns installed, active chargers with a weight each, heaviest first: the successor of `stranded_at`,
     /// or else those that hold most of the driver's credit, or else one that the driver has used, or else the busiest
     /// in its valley.
     pub fn choose_destinations(self, driver: DriverId, stranded_at: ChargerId) -> Vec<(ChargerId, i64)> {

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use cowbridge_placement::ReservePlan;
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    ChargerId, DriverId, GrantKind, MAX_AMOUNT_WH, MAX_GRANT_PART_COUNT, PrivateRecord, RESERVE, Recall,
+    ChargerId, DAY_S, DriverId, GrantKind, MAX_AMOUNT_WH, MAX_GRANT_PART_COUNT, PrivateRecord, RESERVE, Recall,
     RecordMetadata, RecordNumber, STEP_WH, TopUpRequest, merge_parts,
 };
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,6 @@ use crate::{
     ChargerOutages, CreditPositions, Debts, Destinations, IssuedGrant, Member, Office, OfficeError, RecordRecovery,
 };
 
-const DAY_S: i64 = 86_400;
 /// A request that changes nothing is recorded after this time, if the reserve could otherwise time out.
 const RENEWAL_INTERVAL_S: i64 = 4 * DAY_S;
 /// A wallet counts as online this long after its last recorded request.

@@ -16,7 +16,7 @@ impl Office {
             |&charger: &ChargerId| self.node.is_charger_active(charger) && !PendingLogs::new(self).is_unissued(charger);
         let chargers = self.node.get_replica().get_directory().list_chargers();
         let valleys = BTreeSet::from_iter(chargers.filter(|(id, _)| is_in_service(id)).map(|(_, info)| &*info.valley));
-        let statuses = self.node.list_plan_statuses().filter(|status| valleys.contains(&*status.valley));
+        let statuses = self.list_plan_statuses().filter(|status| valleys.contains(&*status.valley));
         let validators = statuses.flat_map(|status| status.quorum_set.collect_nodes()).filter(is_in_service);
         let (retiring, staying): (BTreeSet<_>, _) =
             validators.partition(|id| self.books.retiring_chargers.contains(id));

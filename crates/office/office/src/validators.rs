@@ -3,14 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_fba::{EchoRule, PlanId, QuorumSet};
-use cowbridge_node::PlanStatus;
-use cowbridge_protocol::{ChargerId, Closure, LedgerFormat, PublicRecord, RecordNumber, Statement, ValidatorPlan};
+use cowbridge_protocol::{ChargerId, LedgerFormat, PlanClosure, PublicRecord, RecordNumber, Statement, ValidatorPlan};
 use cowbridge_slices::{REGIONAL_BYZANTINE_TOLERANCE, compute_flat_tolerance};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Destinations, Disqualification, Fleet, LogStarter, NeededSets, Office, OfficeError, PendingLogs, Presence,
-    RecordStatus, Roads, Standing, ValidatorStatuses,
+    Destinations, Disqualification, Fleet, LogStarter, MonitoredPlan, NeededSets, Office, OfficeError, PendingLogs,
+    Presence, RecordStatus, Roads, Standing, ValidatorStatuses,
 };
 
 /// The validators of one valley's logs. All chargers are given by name.
@@ -50,7 +49,7 @@ pub struct ValleyValidators {
     /// convicted.
     pub needs_new_plan: bool,
     pub has_earlier_open_plan: bool,
-    /// The chargers in good standing whose switch to `plan` is not final at the office.
+    /// The active chargers whose switch to `plan` is not final at the office.
     pub unswitched: Vec<String>,
 }
 
@@ -73,8 +72,8 @@ impl<'a> ValidatorSets<'a> {
         is_regional: bool,
     ) -> Result<Vec<ValidatorPlan>, OfficeError> {
         let statuses =
-            BTreeMap::from_iter(self.office.node.list_plan_statuses().map(|status| (status.valley.clone(), status)));
-        let is_current = |status: &PlanStatus, set| {
+            BTreeMap::from_iter(self.office.list_plan_statuses().map(|status| (status.valley.clone(), status)));
+        let is_current = |status: &MonitoredPlan, set| {
             ValidatorPlan::hash_quorum_set(&status.quorum_set) == ValidatorPlan::hash_quorum_set(set)
                 && (status.has_echo_rule || self.select_echo_rule(set).is_none())
         };
@@ -127,16 +126,16 @@ impl<'a> ValidatorSets<'a> {
         valleys.into_iter().map(|status| self.describe_validators(status, &statuses)).collect()
     }
 
-    pub(crate) fn list_installed_valleys(self) -> Vec<PlanStatus> {
+    pub(crate) fn list_installed_valleys(self) -> Vec<MonitoredPlan> {
         let chargers = self.office.node.get_replica().get_directory().list_chargers();
         let valleys = BTreeSet::from_iter(
             chargers.filter(|&(id, _)| !PendingLogs::new(self.office).is_unissued(id)).map(|it| &it.1.valley),
         );
-        self.office.node.list_plan_statuses().filter(|status| valleys.contains(&status.valley)).collect()
+        self.office.list_plan_statuses().filter(|status| valleys.contains(&status.valley)).collect()
     }
 
     /// See [`ValleyValidators::needs_new_plan`].
-    pub(crate) fn is_weakened(self, status: &PlanStatus, is_silent: &impl Fn(ChargerId) -> bool) -> bool {
+    pub(crate) fn is_weakened(self, status: &MonitoredPlan, is_silent: &impl Fn(ChargerId) -> bool) -> bool {
         let set = &status.quorum_set;
         let planned_slack = set.count_blocking_nodes(&|_| false) - 1;
         let is_lost = |id| is_silent(id) || !Standing::new(self.office, id).is_eligible();
@@ -156,7 +155,7 @@ impl<'a> ValidatorSets<'a> {
         counts.fold(founding_count, usize::max).min(REGIONAL_BYZANTINE_TOLERANCE)
     }
 
-    fn describe_validators(self, status: PlanStatus, statuses: &ValidatorStatuses) -> ValleyValidators {
+    fn describe_validators(self, status: MonitoredPlan, statuses: &ValidatorStatuses) -> ValleyValidators {
         self.office.run_waiting_reads();
         let (directory, set) = (self.office.node.get_replica().get_directory(), &status.quorum_set);
         let (usable, stopped): (Vec<_>, Vec<_>) =
@@ -174,7 +173,7 @@ impl<'a> ValidatorSets<'a> {
         let unretired_count = directory.list_chargers().filter(|&(id, _)| !directory.is_retired(id)).count();
         let expected_tolerance =
             self.find_expected_tolerance(&status.valley).min(unretired_count.saturating_sub(1) / 3);
-        let time = self.office.node.get_last_contact_time().unwrap_or(directory.get_roster().start_time);
+        let time = self.office.monitor.get_last_contact_time().unwrap_or(directory.get_roster().start_time);
         let accepted_tolerance = Roads::new(self.office).find_accepted_tolerance(&status.valley, time);
         let expected_tolerance = accepted_tolerance.map_or(expected_tolerance, |count| count.min(expected_tolerance));
         let list_names = |ids: &[ChargerId]| {
@@ -241,7 +240,7 @@ impl<'a> PlanPublisher<'a> {
     }
 
     /// Closes the earlier plans of each valley whose new validators have accepted all that the old ones decided.
-    /// Without `ignores_unswitched_logs`, every log in good standing must have switched too. Returns those valleys.
+    /// Without `ignores_unswitched_logs`, every active log must have switched too. Returns those valleys.
     ///
     /// It waits while a charger runs a release that could not read the ratifications that follow.
     pub fn close_plans(&mut self, ignores_unswitched_logs: bool, time: i64) -> Result<Vec<String>, OfficeError> {
@@ -253,29 +252,29 @@ impl<'a> PlanPublisher<'a> {
 
     pub(crate) fn close_selected_plans(
         &mut self,
-        is_selected: impl Fn(&PlanStatus) -> bool,
+        is_selected: impl Fn(&MonitoredPlan) -> bool,
         time: i64,
     ) -> Result<Vec<String>, OfficeError> {
-        let is_due = |status: &PlanStatus| status.has_earlier_open_plan && is_selected(status);
+        let is_due = |status: &MonitoredPlan| status.has_earlier_open_plan && is_selected(status);
         let mut valleys = Vec::new();
-        for status in Vec::from_iter(self.office.node.list_plan_statuses().filter(is_due)) {
+        for status in Vec::from_iter(self.office.list_plan_statuses().filter(is_due)) {
             if let PlanId::Published(plan) = status.plan
                 && !Fleet::new(self.office).has_outdated_charger()
             {
                 let closure = self.draft_closure(&status.valley, plan)?;
                 self.office.sign_public(&PublicRecord::ClosePlans(closure), time)?;
-                valleys.push(status.valley);
+                valleys.push(status.valley.clone());
             }
         }
         Ok(valleys)
     }
 
-    fn draft_closure(&self, valley: &str, plan: RecordNumber) -> Result<Closure, OfficeError> {
+    fn draft_closure(&self, valley: &str, plan: RecordNumber) -> Result<PlanClosure, OfficeError> {
         let directory = self.office.node.get_replica().get_directory();
         let members = self.office.get_registry()?.members.values();
         let mut sealed_logs = BTreeSet::from_iter(members.flat_map(|member| member.replaced_wh.keys().copied()));
         sealed_logs.retain(|&log| directory.get_charger(log).is_some_and(|info| info.valley == valley));
-        Ok(Closure {
+        Ok(PlanClosure {
             plan,
             earlier_ratifiers: Vec::from_iter(directory.get_plans().collect_ratifiers(valley)),
             sealed_logs: Vec::from_iter(sealed_logs),

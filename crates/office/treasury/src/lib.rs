@@ -42,6 +42,7 @@ use accounting::sales::Sales;
 pub use accounting::surplus::SurplusCredit;
 pub use accounting::tenures::{Basis, Tenure, Tenures};
 pub use accounting::vouchers::{VoucherBooks, VoucherDecision, VoucherError, format_serial};
+pub use cowbridge_protocol::DAY_S;
 pub use db::database::Treasury;
 pub use db::history::DatabaseCopy;
 use db::migration::Migration;
@@ -89,11 +90,10 @@ pub use reports::recent_sales::{RecentSales, RecentSession, SessionStart};
 pub use reports::reconciliation::{Caveat, Discrepancy, Reconciler, Reconciliation, Totals};
 pub use reports::search::{PaymentMatch, SearchPattern, Searcher, trim_punctuation};
 pub use reports::sites::{SiteRow, list_sites};
-pub use reports::statement::{CreditBalance, GrantRow, PaymentRow, SessionRow, Statement, Statements, VatLine};
+pub use reports::statement::{CreditBalance, GrantRow, MemberStatement, PaymentRow, SessionRow, Statements, VatLine};
 pub use reports::vouchers::{BatchRow, SellerRow, VoucherReports, VoucherRow, VoucherState};
 
 pub type Result<T> = std::result::Result<T, TreasuryError>;
 
-pub const DAY_S: i64 = 86_400;
 /// Covers a road that is closed for three weeks, and the two exchanges that follow.
 pub const DEFAULT_WAITING_DAYS: u32 = 30;

@@ -16,7 +16,7 @@ use crate::upload_plan::Recipient;
 /// Per contact. These receipts go ahead of the entries, and most are merely waiting for a lagging charger.
 const MAX_UNMATCHED_RECEIPT_COUNT: usize = 4;
 
-#[derive(Clone, Copy, Eq, PartialEq)]
+#[derive(Clone, Copy, Eq, PartialEq, strum::IntoStaticStr)]
 enum Phase {
     Idle,
     Summary,
@@ -40,7 +40,7 @@ pub(crate) struct PhoneGossip {
     peer_checkpoints: Option<Vec<CheckpointPosition>>,
     peer_followed_logs: Option<Vec<ChargerId>>,
     digest_exchange: Option<DigestExchange>,
-    peer_shortfall: MissingDataReport,
+    peer_missing_data: MissingDataReport,
     peer_snapshots: Vec<SnapshotRequest>,
     /// The lists of segments that have come ahead of a receipt.
     receipted_lists: Vec<ByteBuf>,
@@ -64,7 +64,7 @@ impl PhoneGossip {
             peer_checkpoints: None,
             peer_followed_logs: None,
             digest_exchange: None,
-            peer_shortfall: MissingDataReport::default(),
+            peer_missing_data: MissingDataReport::default(),
             peer_snapshots: Vec::new(),
             receipted_lists: Vec::new(),
             unverified_statements: StatementBatch::default(),
@@ -133,14 +133,15 @@ impl PhoneGossip {
             self.flush_statements(phone)?;
         }
         let time = self.time;
+        let message_name = message.get_name();
         match (self.phase, message) {
             (Phase::Summary, Message::ReceiptStatuses(statuses)) => self.handle_statuses(phone, &statuses)?,
             (Phase::Summary, Message::KeyPositions(keys)) => self.peer_keys = KeyPosition::check_limits(keys)?,
             (Phase::Summary, Message::SparseKeyPositions(keys)) => self.peer_keys = KeyPosition::decode_sparse(&keys)?,
             (Phase::Summary, Message::CheckpointPositions(positions)) => self.peer_checkpoints = Some(positions),
             (Phase::Summary, Message::FollowedValleys(logs)) => self.peer_followed_logs = Some(logs),
-            (Phase::Summary, Message::MissingDataReport(shortfall)) => {
-                self.peer_shortfall = shortfall.check_limits()?
+            (Phase::Summary, Message::MissingDataReport(missing_data)) => {
+                self.peer_missing_data = missing_data.check_limits()?
             }
             (Phase::Summary, Message::SnapshotRequests(requests)) => {
                 self.peer_snapshots = SnapshotRequest::check_limits(requests)?
@@ -185,7 +186,7 @@ impl PhoneGossip {
                     charger: self.charger,
                     summary: &summary,
                     salt: &self.salt,
-                    shortfall: &self.peer_shortfall,
+                    missing_data: &self.peer_missing_data,
                 };
                 phone.relay.upload(link, &phone.region.directory, peer, receipts.as_slice(), time)?;
                 self.phase = Phase::Download;
@@ -233,7 +234,7 @@ impl PhoneGossip {
                 phone.relay.releases.evict_pieces(&phone.region.directory, time);
                 self.phase = Phase::Done;
             }
-            _ => return Err(ContactError::Protocol("a message is out of order")),
+            (phase, _) => return Err(ContactError::UnexpectedMessage { phase: phase.into(), message: message_name }),
         }
         Ok(check_invalid_signature_count(self.invalid_signature_count)?)
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Directory, RecordNumber};
 use cowbridge_sync::policy::SIZES;
 use cowbridge_sync::{
-    EntryRequest, MAX_SHORTFALL_LOG_COUNT, MAX_SHORTFALL_RUN_COUNT, MissingDataReport, RecordRanges, RecordRequest,
+    EntryRequest, MAX_MISSING_LOG_COUNT, MAX_MISSING_RUN_COUNT, MissingDataReport, RecordRanges, RecordRequest,
     RecordSet, Summary, compute_public_digest, list_public_numbers,
 };
 
@@ -41,7 +41,7 @@ fn slice_runs(
 impl Relay {
     /// Returns what the last charger lacked, or else a lagging one, although this phone had uploaded what it could, and
     /// whether that charger is busy.
-    pub(crate) fn report_shortfall(
+    pub(crate) fn report_missing_data(
         &self,
         Recipient { charger, summary, salt, .. }: Recipient,
         logs: impl Iterator<Item = ChargerId> + Clone,
@@ -49,7 +49,7 @@ impl Relay {
         let latest = self.visits.get_latest().filter(|visit| visit.charger != charger).map(|visit| (visit, false));
         let lagging = self.visits.select_lagging(charger, salt).filter(|visit| visit.is_recent());
         let mut reports = latest.into_iter().chain(lagging.map(|visit| (visit, true))).map(|(visit, is_lagging)| {
-            let find_shortfall = |log: ChargerId| {
+            let find_missing_data = |log: ChargerId| {
                 let (length, own_end) = (visit.get_length(log), self.get_chain(log).get_end());
                 // A charger that was as far as the phone may have had all that existed.
                 let was_behind = is_lagging || own_end == 0 || length < own_end;
@@ -59,8 +59,8 @@ impl Relay {
             let evicted_end = self.records.get_evicted_end();
             let mut missing = RecordSet::from_iter(visit.list_missing_records());
             missing.remove(visit.find_record_end().max(evicted_end).min(RecordNumber::MAX - 1)..RecordNumber::MAX);
-            let records = missing.intersection(&summary.records).take(MAX_SHORTFALL_RUN_COUNT).collect();
-            let logs = logs.filter_map(find_shortfall).take(MAX_SHORTFALL_LOG_COUNT).collect();
+            let records = missing.intersection(&summary.records).take(MAX_MISSING_RUN_COUNT).collect();
+            let logs = logs.filter_map(find_missing_data).take(MAX_MISSING_LOG_COUNT).collect();
             (MissingDataReport { records: RecordRanges::new(&records), logs, evicted_end }, visit.is_busy)
         });
         let (first, second) = (reports.next(), reports.next());
@@ -69,11 +69,11 @@ impl Relay {
         reports.pop()
     }
 
-    /// Requests the records of the peer's shortfall, or else random old ones. `own_summary` has the other requests.
+    /// Requests the records of the peer's missing data, or else random old ones. `own_summary` has the other requests.
     pub(crate) fn request_records(
         &self,
         directory: &Directory,
-        Recipient { summary, salt, shortfall, .. }: Recipient,
+        Recipient { summary, salt, missing_data, .. }: Recipient,
         own_summary: &Summary,
     ) -> RecordRequest {
         let (cached, max_bytes) = (self.records.get_numbers(), self.get_limits().record_bytes);
@@ -82,7 +82,7 @@ impl Relay {
             Vec::from_iter(runs.flat_map(|run| Vec::from_iter(own_summary.needed_records.gaps(&run))))
         };
         // Eviction leaves half of the cache to old records, so the phone does not fetch these again and again.
-        let reported = shortfall.records.decode_set().unwrap_or_default();
+        let reported = missing_data.records.decode_set().unwrap_or_default();
         let reported = slice_runs(reported.into_iter(), 0, max_bytes / 2 / STORED_RECORD_BYTES).collect();
         let mut records = RecordSet::from_iter(list_uncached(&reported));
         let salt = salt.derive_salt("record sample");
@@ -101,13 +101,13 @@ impl Relay {
         RecordRequest { optional_records: RecordRanges::new(&records), ..request_public_records(directory, summary) }
     }
 
-    /// Lists the entries that continue the logs of the peer's shortfall, with about half of the window.
-    pub(crate) fn list_shortfall_needs(
+    /// Lists the entries that continue the logs of the peer's missing data, with about half of the window.
+    pub(crate) fn list_missing_data_requests(
         &self,
         recipient: Recipient,
         window_bytes: usize,
     ) -> impl Iterator<Item = EntryRequest> {
-        let logs = &recipient.shortfall.logs;
+        let logs = &recipient.missing_data.logs;
         let entry_count = (window_bytes / 2 / SIZES.operations_bytes / logs.len().max(1)) as u32;
         logs.iter().filter_map(move |&(log, length)| {
             self.find_first_need(log, length..length.saturating_add(entry_count.max(BLOCK_LENGTH)), recipient.summary)
@@ -115,7 +115,7 @@ impl Relay {
     }
 
     /// Lists entries at random positions: of each log of which a free cache has nothing, and rarely of any log.
-    pub(crate) fn list_sample_needs(
+    pub(crate) fn list_sample_entry_requests(
         &self,
         Recipient { charger, summary, salt, .. }: Recipient,
         logs: impl Iterator<Item = ChargerId> + Clone,
@@ -134,12 +134,12 @@ impl Relay {
         };
         let unseen_logs = logs.filter(|&log| self.has_free_segment_cache() && self.get_chain(log).get_end() == 0);
         let entry_count = window_bytes / SIZES.operations_bytes;
-        let mut needs = Vec::from_iter(unseen_logs.filter_map(|log| sample_log(log, entry_count / 8)));
-        if needs.is_empty() && salt.derive_salt("draw").select_index(SAMPLE_CONTACT_COUNT) == 0 {
+        let mut requests = Vec::from_iter(unseen_logs.filter_map(|log| sample_log(log, entry_count / 8)));
+        if requests.is_empty() && salt.derive_salt("draw").select_index(SAMPLE_CONTACT_COUNT) == 0 {
             let log = ChargerId::from_index(salt.derive_salt("log").select_index(summary.logs.len()));
-            needs.extend(sample_log(log, entry_count / SAMPLE_DIVISOR));
+            requests.extend(sample_log(log, entry_count / SAMPLE_DIVISOR));
         }
-        needs
+        requests
     }
 
     /// Returns the first of the `entries` of `log` that the cache lacks and the peer holds.

@@ -1,10 +1,11 @@
 //! What a wallet sends to the office's member API.
 
+use cowbridge_files::SignedFileContent;
 use cowbridge_placement::round_up_to_step;
 use cowbridge_protocol::{ChargerId, PublicKey, SecretKey, Signable, Signed, TopUpRequest};
 use serde::{Deserialize, Serialize};
 
-use crate::{Phone, PlannedStop, PortableFile};
+use crate::{Phone, PlannedStop};
 
 /// Signed by the key in `top_up`.
 #[derive(Deserialize, Serialize)]
@@ -20,7 +21,7 @@ impl Signable for MemberRequest {
     const DOMAIN: &'static str = "cowbridge member request v1";
 }
 
-impl PortableFile for Signed<MemberRequest> {
+impl SignedFileContent for MemberRequest {
     const KIND: &'static str = "member-request";
     const VERSION: u16 = 1;
 }
@@ -37,7 +38,7 @@ impl Signable for KeyRotation {
     const DOMAIN: &'static str = "cowbridge key rotation v1";
 }
 
-impl PortableFile for Signed<KeyRotation> {
+impl SignedFileContent for KeyRotation {
     const KIND: &'static str = "key-rotation";
     const VERSION: u16 = 1;
 }
@@ -62,7 +63,7 @@ impl Signable for TripNeeds {
     const DOMAIN: &'static str = "cowbridge trip needs v1";
 }
 
-impl PortableFile for Signed<TripNeeds> {
+impl SignedFileContent for TripNeeds {
     const KIND: &'static str = "trip-needs";
     const VERSION: u16 = 1;
 }

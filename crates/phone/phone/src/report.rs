@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_protocol::{ChargerId, DriverId, EntryId, MAX_GRANT_PART_COUNT, MAX_LISTED_GRANT_COUNT, Receipt};
+use cowbridge_protocol::{ChargerId, DAY_S, DriverId, EntryId, MAX_GRANT_PART_COUNT, MAX_LISTED_GRANT_COUNT, Receipt};
 use cowbridge_sync::{
     AccountQuery, AccountReport, ContactError, MAX_QUERIED_ENTRY_COUNT, MAX_REISSUED_RECEIPT_COUNT, StopRequest,
 };
@@ -13,7 +13,6 @@ use crate::account_view::{Basis, get_log_length};
 use crate::positions::clamp_amount;
 use crate::wallet::{OwnPayment, TRANSFER_DURATION_S, UNKNOWN_TIME};
 
-const DAY_S: i64 = 86_400;
 /// How long the last entries of an earlier phone may take to reach the chargers that this one visits.
 const RECOVERY_DURATION_S: i64 = 14 * DAY_S;
 /// Bounds the payments and transfers that a wallet keeps if no second charger ever confirms them.

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use cowbridge_files::SignedFileContent;
 use cowbridge_placement::{OnlineHistory, ReservePlan, ReservePolicy, round_up_to_step};
 use cowbridge_protocol::{ChargerId, RESERVE, STEP_WH, Signable, Signed, TopUpRequest, merge_parts};
 use serde::{Deserialize, Serialize};
 
 use crate::account_view::Basis;
 use crate::positions::{Positions, clamp_amount, list_holdings};
-use crate::{Phone, PhoneError, PlanOutlook, PlannedStop, PortableFile};
+use crate::{Phone, PhoneError, PlanOutlook, PlannedStop};
 
 /// With the stops and the refills, a request stays within the parts of one grant.
 const MAX_REPAYMENT_COUNT: usize = 24;
@@ -34,7 +35,7 @@ impl Signable for ReserveRequest {
     const DOMAIN: &'static str = "cowbridge reserve request v1";
 }
 
-impl PortableFile for Signed<ReserveRequest> {
+impl SignedFileContent for ReserveRequest {
     const KIND: &'static str = "reserve-request";
     const VERSION: u16 = 1;
 }

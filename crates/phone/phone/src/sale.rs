@@ -14,9 +14,9 @@ use crate::{Outcome, Phone, PlugIn, PriceLimit, UnansweredPayment};
 /// A purchase this long after an unanswered payment is no retry of it.
 const RETRY_WINDOW_S: i64 = 86_400;
 /// Bounds the signatures that the charger verifies before its offer.
-const MAX_SLIP_COUNT: usize = 16;
+const MAX_NOTIFICATION_COUNT: usize = 16;
 
-#[derive(Clone, Copy, Eq, PartialEq)]
+#[derive(Clone, Copy, Eq, PartialEq, strum::IntoStaticStr)]
 enum Phase {
     Offer,
     Receipt { amount_wh: u32, payment_end: u32 },
@@ -114,7 +114,7 @@ impl PhoneSale {
                 .allowances
                 .iter()
                 .filter(|notification| is_purchase && notification.chargers.contains(&charger))
-                .take(MAX_SLIP_COUNT),
+                .take(MAX_NOTIFICATION_COUNT),
         );
         let grants = wallet.grants.iter().rev().enumerate().filter(|&(age, (&number, _))| {
             site.latest_grant == Some(number) && !site.has_seen_grant
@@ -199,6 +199,7 @@ impl PhoneSale {
         outcome: &mut Outcome,
         message: Message,
     ) -> Result<(), ContactError> {
+        let message_name = message.get_name();
         match (self.phase, message) {
             (Phase::Offer, Message::Offer(offer)) => self.handle_offer(phone, link, outcome, &offer)?,
             (Phase::Offer | Phase::Report, Message::Quote(quote)) => self.price_check.receive_quote(phone, quote)?,
@@ -272,7 +273,7 @@ impl PhoneSale {
                 }
                 outcome.has_report = true;
             }
-            _ => return Err(ContactError::Protocol("a message is out of order")),
+            (phase, _) => return Err(ContactError::UnexpectedMessage { phase: phase.into(), message: message_name }),
         }
         Ok(())
     }

@@ -34,11 +34,11 @@ fn order_logs<'a>(valleys: &'a Valleys, salt: &Salt) -> impl Iterator<Item = Cha
 }
 
 /// Returns the first `needs`, as far as they could arrive within `window_bytes`.
-fn limit_needs(needs: Vec<EntryRequest>, window_bytes: usize) -> impl Iterator<Item = EntryRequest> {
+fn limit_entry_requests(requests: Vec<EntryRequest>, window_bytes: usize) -> impl Iterator<Item = EntryRequest> {
     let mut total_bytes = 0;
-    needs.into_iter().take_while(move |need| {
+    requests.into_iter().take_while(move |request| {
         let fits = total_bytes < window_bytes;
-        total_bytes = (need.entry_count as usize).saturating_mul(MIN_ENTRY_BYTES).saturating_add(total_bytes + 128);
+        total_bytes = (request.entry_count as usize).saturating_mul(MIN_ENTRY_BYTES).saturating_add(total_bytes + 128);
         fits
     })
 }
@@ -59,17 +59,17 @@ impl Relay {
         let old_chains = self.evict_segments(window_bytes, directory, summary);
         let mut own_summary = self.summarize(directory, recipient, window_bytes, time);
         let mut request = self.request_records(directory, recipient, &own_summary);
-        let report = self.report_shortfall(recipient, order_logs(directory.get_valleys(), salt));
-        let report = report.map(|(shortfall, is_busy)| match is_busy && link.get_wire_version() > Some(3) {
-            true => Message::TransientMissingDataReport(shortfall),
-            false => Message::MissingDataReport(shortfall),
+        let report = self.report_missing_data(recipient, order_logs(directory.get_valleys(), salt));
+        let report = report.map(|(missing_data, is_busy)| match is_busy && link.get_wire_version() > Some(3) {
+            true => Message::TransientMissingDataReport(missing_data),
+            false => Message::MissingDataReport(missing_data),
         });
         // The oldest blocks may have been fetched for this very charger, so the upload still has them.
         let kept_chains = old_chains.map(|chains| std::mem::replace(&mut self.chains, chains));
         let is_bandwidth_limited = self.is_bandwidth_limited(summary, window_bytes);
         if is_bandwidth_limited {
             // The upload will leave no bytes with which the charger could answer these.
-            (own_summary.needs, own_summary.statements, own_summary.requested_heads) = Default::default();
+            (own_summary.entry_requests, own_summary.statements, own_summary.requested_heads) = Default::default();
             request = request_public_records(directory, summary);
         }
         let own_summary = Message::Summary(own_summary.encode(Some(summary)));
@@ -313,7 +313,7 @@ impl Relay {
         );
         let order =
             charger.into_iter().chain(order_logs(directory.get_valleys(), salt).filter(|&log| Some(log) != charger));
-        let needs = self.list_needs(&served, lagging, recipient, order, window_bytes);
+        let requests = self.list_entry_requests(&served, lagging, recipient, order, window_bytes);
         Summary {
             logs,
             records: limit_record_runs(self.records.list_known_numbers(), salt),
@@ -324,7 +324,7 @@ impl Relay {
                 .collect(),
             partition: self.partition,
             lag_entry_count: lagging.map_or(0, |visit| visit.lag_entry_count),
-            needs,
+            entry_requests: requests,
             needed_records: self.list_needed_records(&served, lagging.is_some(), summary),
             statements: self.statements.summarize(directory.count_logs(), time, salt),
             ..Summary::default()
@@ -332,7 +332,7 @@ impl Relay {
     }
 
     /// Lists, per log, the first gap in the cache above what the `served` chargers hold, or else older entries.
-    fn list_needs(
+    fn list_entry_requests(
         &self,
         served: &[&Visit],
         lagging: Option<&Visit>,
@@ -341,7 +341,7 @@ impl Relay {
         window_bytes: usize,
     ) -> Vec<EntryRequest> {
         let summary = recipient.summary;
-        let find_need = |log: ChargerId| {
+        let find_request = |log: ChargerId| {
             let (chain, length) = (self.get_chain(log), served.iter().map(|visit| visit.get_length(log)).min()?);
             let start = chain.find_contiguous_end(length);
             let next_start = chain.find_gap_end(start);
@@ -376,19 +376,20 @@ impl Relay {
         // A recovering charger sells again once it has its own log.
         let own_log = lagging.and_then(|visit| visit.charger);
         let is_offered = |&log: &ChargerId| Some(log) != own_log && summary.get_log(log).end > 0;
-        let (mut needs, mut history) = (Vec::new(), Vec::new());
+        let (mut requests, mut history) = (Vec::new(), Vec::new());
         for log in own_log.into_iter().chain(logs.clone().filter(is_offered)) {
-            match find_need(log).or_else(|| find_gap(log)) {
-                Some(need) => needs.push(need),
+            match find_request(log).or_else(|| find_gap(log)) {
+                Some(request) => requests.push(request),
                 None => history.extend(find_history(log)),
             }
         }
         // A request that exceeds the window would keep all later ones out, so each kind has its own limit.
         let mut is_listed = vec![false; summary.logs.len()];
-        let is_first = |need: &EntryRequest| !std::mem::replace(&mut is_listed[need.log], true);
-        let samples = self.list_sample_needs(recipient, logs, window_bytes);
-        let kinds = [needs, self.list_shortfall_needs(recipient, window_bytes).collect(), [samples, history].concat()];
-        kinds.into_iter().flat_map(|needs| limit_needs(needs, window_bytes)).filter(is_first).collect()
+        let is_first = |request: &EntryRequest| !std::mem::replace(&mut is_listed[request.log], true);
+        let samples = self.list_sample_entry_requests(recipient, logs, window_bytes);
+        let kinds =
+            [requests, self.list_missing_data_requests(recipient, window_bytes).collect(), [samples, history].concat()];
+        kinds.into_iter().flat_map(|requests| limit_entry_requests(requests, window_bytes)).filter(is_first).collect()
     }
 
     /// Lists what the `served` chargers lacked and the peer holds. It omits the evicted records beyond all that a

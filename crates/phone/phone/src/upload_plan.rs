@@ -17,7 +17,7 @@ pub(crate) struct Recipient<'a> {
     pub summary: &'a Summary,
     pub salt: &'a Salt,
     /// What it asks the phone to fetch for another charger.
-    pub shortfall: &'a MissingDataReport,
+    pub missing_data: &'a MissingDataReport,
     /// The entries of the driver's own receipts that are not final yet.
     pub pending_entries: &'a [EntryId],
 }

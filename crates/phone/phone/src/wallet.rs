@@ -11,8 +11,8 @@ use std::sync::Arc;
 use cowbridge_placement::Forecast;
 use cowbridge_protocol::{
     AccountRows, AllowanceNotification, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, EntryId,
-    Hash, LinkCache, Receipt, Record, RecordNumber, STEP_WH, SecretKey, Signed, SingleUsePayment, TransferOrder,
-    UnavailableChargers, WalletUpdate, count_steps,
+    HOUR_S, Hash, LinkCache, Receipt, Record, RecordNumber, STEP_WH, SecretKey, Signed, SingleUsePayment,
+    TransferOrder, UnavailableChargers, WalletUpdate, count_steps,
 };
 use cowbridge_sync::{Message, Offer, Payment};
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,6 @@ use crate::reserve::ReserveSettings;
 use crate::sessions::Sessions;
 use crate::usual_chargers::UsualChargers;
 
-const HOUR_S: i64 = 3_600;
 /// Two quorum exchanges at their 99th percentile.
 pub(crate) const TRANSFER_DURATION_S: i64 = 100 * HOUR_S;
 /// The delivery of a request to its source.

@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use cowbridge_harness::Founding;
 use cowbridge_phone::{Phone, PlugIn};
-use cowbridge_runtime::{CONTACT_TIMEOUT, connect, run_plug_in};
+use cowbridge_phone_tcp::{connect, run_plug_in};
+use cowbridge_runtime::CONTACT_TIMEOUT;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Link, Message, Summary};
 
 use crate::worker::Process;

@@ -314,7 +314,7 @@ impl World {
             claims: [echoed[log], accepted[log], voted[log], None],
             is_sealed: false,
             is_stopped: false,
-            is_single: false,
+            is_explicit: false,
         };
         let valleys = self.validators.list_valleys(signer, voted.len() as u32);
         let sections =

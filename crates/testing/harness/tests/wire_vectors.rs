@@ -283,9 +283,9 @@ fn build_vectors() -> Vec<Value> {
     let piece = Message::ReleasePiece(tree.list_pieces().nth(1).unwrap().into());
     vectors.add_vector("message: release piece", "piece 1 of 16,387 times the byte 7", encode(&piece));
     let records = RecordRanges::new(&RecordSet::from_iter([3..5, 9..10]));
-    let shortfall = MissingDataReport { records: records.clone(), logs: vec![(ChargerId(2), 300)], evicted_end: 64 };
-    vectors.add_vector("message: shortfall", &shortfall, encode(&Message::MissingDataReport(shortfall.clone())));
-    vectors.add_message("transient shortfall", Message::TransientMissingDataReport(shortfall));
+    let missing_data = MissingDataReport { records: records.clone(), logs: vec![(ChargerId(2), 300)], evicted_end: 64 };
+    vectors.add_vector("message: shortfall", &missing_data, encode(&Message::MissingDataReport(missing_data.clone())));
+    vectors.add_message("transient shortfall", Message::TransientMissingDataReport(missing_data));
     vectors.add_message("followed valleys", Message::FollowedValleys(vec![ChargerId(2), ChargerId(0)]));
     let request = RecordRequest { optional_records: records, public_records: Some(RecordRanges::default()) };
     vectors.add_vector("message: record request", &request, encode(&Message::RecordRequest(request.clone())));

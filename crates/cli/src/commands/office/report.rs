@@ -14,8 +14,8 @@ use cowbridge_office_service::{Actor, watch_progress};
 use cowbridge_runtime::write_output_file;
 use cowbridge_tables::TableWriter;
 use cowbridge_treasury::{
-    CdrOperator, Grant, HeldPayment, MakeGoodRow, MemberRow, Payable, PaymentRow, Payout, ProgressTracker,
-    Reconciliation, SessionRow, Statement, StrandedRow, format_decimal,
+    CdrOperator, Grant, HeldPayment, MakeGoodRow, MemberRow, MemberStatement, Payable, PaymentRow, Payout,
+    ProgressTracker, Reconciliation, SessionRow, StrandedRow, format_decimal,
 };
 use serde_json::json;
 
@@ -193,7 +193,7 @@ fn search_members(client: &Client, text: String, page: u32) -> anyhow::Result<Ou
     Ok(Output::new(&members, table.format_text() + &hint))
 }
 
-fn describe_statement(statement: &Statement, csv: &CsvOption) -> anyhow::Result<Output> {
+fn describe_statement(statement: &MemberStatement, csv: &CsvOption) -> anyhow::Result<Output> {
     let (member, currency) = (&statement.member, statement.currency.as_ref());
     let format_money = |amount_minor: Option<i64>| {
         let amount = amount_minor.zip(currency).map(|(minor, currency)| format_decimal(minor, currency.decimal_places));

@@ -5,7 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use cowbridge_phone::{Credit, OrderedTransfer, Phone, PhoneContact, PlugIn, PriceLimit};
-use cowbridge_runtime::{CONTACT_TIMEOUT, PlugInReport, connect, get_unix_time, run_prepared_plug_in};
+use cowbridge_phone_tcp::{PlugInReport, connect, run_prepared_plug_in};
+use cowbridge_runtime::{CONTACT_TIMEOUT, get_unix_time};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Peer, Refusal};
 use serde_json::{Value, json};
 

@@ -8,6 +8,7 @@ use super::ConsensusContext;
 use crate::replica::{
     BallotEditor, Damage, LANE_COUNT, Lanes, Log, combine_lanes, exceeds_anywhere, keep_lengths_above,
 };
+use crate::store::HaltCause;
 
 /// Up to [`LANE_COUNT`] logs of one valley, which are tallied together.
 pub(super) struct Batch<'a> {
@@ -23,7 +24,9 @@ impl ConsensusContext<'_> {
         if let Some(own_log) = self.replica.get_own_log()
             && !self.store.restore_tail(own_log, self.replica)
         {
-            self.evidence.halt_signing("another history", self.store);
+            let (held_length, guarded_length) = (self.replica.get_held_length(own_log), self.store.get_own_length());
+            self.evidence
+                .halt_signing(HaltCause::OtherHistory { log: own_log, held_length, guarded_length }, self.store);
         }
         self.consensus.committees.update_distances(self.replica);
         self.update_claimed_accepted_lengths();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cowbridge_fba::{Federation, QuorumPolicy, Succession};
 use cowbridge_protocol::{ChargerId, Statement, ValleyIndex, Valleys, VotePhase};
 
-use super::member::SingleClaim;
+use super::member::PhaseClaim;
 use super::members::Members;
 use super::validators::Validators;
 use super::verification::Ceilings;
@@ -229,8 +229,8 @@ impl Committee {
             .flat_map(move |member| member.witnesses.list_statements(phase, log, index))
     }
 
-    /// Returns the singles in latest statements that are not on the followed branches, or not yet.
-    pub fn list_foreign_claims(&self) -> impl Iterator<Item = (SingleClaim, &Arc<Statement>)> {
+    /// Returns the explicit claims in latest statements that are not on the followed branches, or not yet.
+    pub fn list_foreign_claims(&self) -> impl Iterator<Item = (PhaseClaim, &Arc<Statement>)> {
         self.members.list_foreign_claims()
     }
 

@@ -97,10 +97,10 @@ impl ConsensusContext<'_> {
         })
     }
 
-    /// A claim that is not a single must lie on the followed branch.
+    /// A claim that is not explicit must lie on the followed branch.
     fn attest_claim(&self, statement: &Statement, log: ChargerId, phase: VotePhase) -> Option<Attestation> {
         let bytes = statement.as_bytes().to_vec();
-        if statement.find_single(log).is_some() {
+        if statement.find_explicit_claim(log).is_some() {
             return Some(Attestation::Statement { statement: bytes, log, phase, opening: Vec::new() });
         }
         let (section, _) = statement.find_section(log)?;

@@ -105,11 +105,11 @@ impl ConsensusContext<'_> {
 
     pub(super) fn resolve_forks(&mut self, valley: ValleyIndex) {
         let mut foreign_claims = BTreeMap::<_, Vec<_>>::new();
-        for (single, statement) in
+        for (explicit, statement) in
             self.consensus.committees.list_committees()[usize::from(valley)].list_foreign_claims()
         {
-            let claim = ForeignClaim { statement: statement.clone(), phase: single.phase, claim: single.claim };
-            foreign_claims.entry(single.log).or_default().push(claim);
+            let claim = ForeignClaim { statement: statement.clone(), phase: explicit.phase, claim: explicit.claim };
+            foreign_claims.entry(explicit.log).or_default().push(claim);
         }
         let forked = self
             .consensus

@@ -11,6 +11,7 @@ use cowbridge_sync::{Insertion, verify_statements};
 
 use super::ConsensusContext;
 use crate::evidence::EvidenceChecker;
+use crate::store::HaltCause;
 
 /// A new segment is merged with its log's tip, which takes about 2 kB.
 const PREFETCHED_TIP_COUNT: usize = 16;
@@ -32,7 +33,8 @@ impl ConsensusContext<'_> {
     fn insert_verified_statement(&mut self, statement: &Arc<Statement>, time: i64) {
         if Some(statement.signer) == self.replica.get_voter() && statement.counter > self.store.get_statement_counter()
         {
-            self.evidence.halt_signing("a statement", self.store);
+            let (counter, guarded_counter) = (statement.counter, self.store.get_statement_counter());
+            self.evidence.halt_signing(HaltCause::Statement { counter, guarded_counter }, self.store);
         }
         match self.consensus.committees.insert_statement(statement, self.replica, time) {
             Insertion::Ignored => {}
@@ -123,7 +125,8 @@ impl ConsensusContext<'_> {
             return;
         }
         if Some(id) == self.replica.get_own_log() && segment.get_end() > self.store.get_own_length() {
-            self.evidence.halt_signing("an entry", self.store);
+            let (length, guarded_length) = (segment.get_end(), self.store.get_own_length());
+            self.evidence.halt_signing(HaltCause::Segment { log: id, length, guarded_length }, self.store);
         }
         if !self.replica.continues_chain(segment) {
             let held = self.replica.get_held_length(id);

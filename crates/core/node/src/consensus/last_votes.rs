@@ -36,8 +36,8 @@ impl Consensus {
             self.committees.find_committee(log, replica).into_iter().flat_map(|committee| committee.list_latest());
         latest.filter(move |statement| statement.has_stopped(log)).filter_map(move |statement| {
             let is_sealed = statement.has_sealed(log);
-            if let Some(single) = statement.find_single(log) {
-                return Some((statement.signer, LastClaims { claims: single.claims, is_sealed }));
+            if let Some(explicit) = statement.find_explicit_claim(log) {
+                return Some((statement.signer, LastClaims { claims: explicit.claims, is_sealed }));
             }
             // A claim under a digest has no hash of its own. Within the final prefix it needs none.
             let final_claim = replica.get_final_claim(log)?;

@@ -19,7 +19,7 @@ const LARGE_STATEMENT_BYTES: usize = 32 * 1_024;
 
 /// A claim on a log that is listed singly.
 #[derive(Clone, Copy)]
-pub(crate) struct SingleClaim {
+pub(crate) struct PhaseClaim {
     pub log: ChargerId,
     pub phase: VotePhase,
     pub claim: Claim,
@@ -40,26 +40,29 @@ struct Pending {
 struct Exceptions {
     /// Per phase, bit `index % 64` is set if the digest of that section does not match the replica.
     mismatch_masks: [u64; VotePhase::COUNT],
-    singles: Vec<SingleClaim>,
+    explicit_claims: Vec<PhaseClaim>,
 }
 
 impl Pending {
     fn new(statement: Arc<Statement>, sections: Range<u16>, valleys: &Valleys, valley: ValleyIndex) -> Self {
-        let singles = sections.clone().flat_map(|index| statement.get_section(index.into()).list_singles());
-        let singles = singles.filter(|single| valleys.find_valley(single.log) == Some(valley)).flat_map(|single| {
-            let find_claim =
-                |phase| Some(SingleClaim { log: single.log, phase, claim: single.claims[phase as usize]? });
-            VotePhase::ALL.into_iter().filter_map(find_claim)
-        });
+        let explicit_claims =
+            sections.clone().flat_map(|index| statement.get_section(index.into()).list_explicit_claims());
+        let explicit_claims =
+            explicit_claims.filter(|explicit| valleys.find_valley(explicit.log) == Some(valley)).flat_map(|explicit| {
+                let find_claim =
+                    |phase| Some(PhaseClaim { log: explicit.log, phase, claim: explicit.claims[phase as usize]? });
+                VotePhase::ALL.into_iter().filter_map(find_claim)
+            });
         let is_open = VotePhase::ALL
             .map(|phase| sections.clone().any(|index| statement.get_section(index.into()).has_phase(phase)));
-        let singles = Vec::from_iter(singles);
-        let exceptions = (!singles.is_empty()).then(|| Box::new(Exceptions { singles, ..Exceptions::default() }));
+        let explicit_claims = Vec::from_iter(explicit_claims);
+        let exceptions =
+            (!explicit_claims.is_empty()).then(|| Box::new(Exceptions { explicit_claims, ..Exceptions::default() }));
         Self { statement, sections, is_open, exceptions }
     }
 
-    fn list_singles(&self) -> &[SingleClaim] {
-        self.exceptions.as_ref().map_or(&[], |exceptions| &exceptions.singles)
+    fn list_explicit_claims(&self) -> &[PhaseClaim] {
+        self.exceptions.as_ref().map_or(&[], |exceptions| &exceptions.explicit_claims)
     }
 }
 
@@ -86,9 +89,9 @@ impl Member {
         latest.flat_map(|(statement, sections)| sections.clone().map(|index| statement.get_section(index.into())))
     }
 
-    /// Returns whether [`Self::verify_singles`] has anything to count or to drop.
+    /// Returns whether [`Self::verify_explicit_claims`] has anything to count or to drop.
     pub fn has_pending(&self) -> bool {
-        !self.pending.is_empty() || self.witnesses.has_singles()
+        !self.pending.is_empty() || self.witnesses.has_explicit_claims()
     }
 
     pub fn prefetch_pending(&self) {
@@ -133,12 +136,12 @@ impl Member {
         Some((statement, sections))
     }
 
-    /// Returns the singles of the latest statement that the replica could not confirm.
-    pub fn list_foreign_claims(&self) -> impl Iterator<Item = (SingleClaim, &Arc<Statement>)> {
+    /// Returns the explicit claims of the latest statement that the replica could not confirm.
+    pub fn list_foreign_claims(&self) -> impl Iterator<Item = (PhaseClaim, &Arc<Statement>)> {
         let is_latest =
             |pending: &&Pending| self.get_latest().is_some_and(|latest| Arc::ptr_eq(latest, &pending.statement));
         let latest = self.pending.first().filter(is_latest).into_iter();
-        latest.flat_map(|pending| pending.list_singles().iter().map(|&single| (single, &pending.statement)))
+        latest.flat_map(|pending| pending.list_explicit_claims().iter().map(|&explicit| (explicit, &pending.statement)))
     }
 
     /// Verifies the newest digests of `phase` that are needed and that the replica allows. Returns whether one matched.
@@ -173,15 +176,15 @@ impl Member {
         has_grown
     }
 
-    /// Counts the singles that lie on followed branches, and drops statements with nothing left to verify. Returns
+    /// Counts the explicit claims that lie on followed branches, and drops statements with nothing left to verify. Returns
     /// whether the backing grew or a claim is on no followed branch.
-    pub fn verify_singles(&mut self, member_index: usize, verification: &mut Verification) -> bool {
+    pub fn verify_explicit_claims(&mut self, member_index: usize, verification: &mut Verification) -> bool {
         let (replica, mut pending, mut needs_tally) =
             (verification.get_replica(), std::mem::take(&mut self.pending), false);
         for Pending { statement, exceptions, .. } in &mut pending {
-            let Some(Exceptions { singles, .. }) = exceptions.as_deref_mut() else { continue };
+            let Some(Exceptions { explicit_claims, .. }) = exceptions.as_deref_mut() else { continue };
             let is_latest = self.get_latest().is_some_and(|latest| Arc::ptr_eq(latest, statement));
-            singles.retain(|&single @ SingleClaim { log: id, phase, claim }| {
+            explicit_claims.retain(|&explicit @ PhaseClaim { log: id, phase, claim }| {
                 let log = replica.get_log(id);
                 if claim.length <= log.get_entries().get_archived().final_length {
                     return false;
@@ -191,14 +194,14 @@ impl Member {
                     return is_latest || (claim.length > log.get_held() && !log.get_ballot().is_stopped());
                 }
                 needs_tally |= verification.count_claim(phase, member_index, id, claim.length);
-                self.witnesses.keep_single(single, statement, replica);
+                self.witnesses.keep_explicit_claim(explicit, statement, replica);
                 false
             });
         }
-        pending.retain(|pending| pending.is_open != [false; _] || !pending.list_singles().is_empty());
+        pending.retain(|pending| pending.is_open != [false; _] || !pending.list_explicit_claims().is_empty());
         pending.shrink_to(REDUCED_PENDING_COUNT);
         self.pending = pending;
-        self.witnesses.drop_final_singles(replica);
+        self.witnesses.drop_final_explicit_claims(replica);
         needs_tally
     }
 }

@@ -7,7 +7,7 @@ use cowbridge_protocol::{ChargerId, Statement, ValleyIndex, Valleys, VotePhase};
 use foldhash::HashMap;
 
 use super::length_table::LengthTable;
-use super::member::{Member, SingleClaim};
+use super::member::{Member, PhaseClaim};
 use super::verification::{Ceilings, Verification, VerificationPriority, collect_batches};
 use crate::Replica;
 use crate::replica::Lanes;
@@ -122,8 +122,8 @@ impl Members {
         Some(self.verified.get_lanes(phase, self.find_index(id)?, batch))
     }
 
-    /// Returns the singles in latest statements that are not on the followed branches, or not yet.
-    pub fn list_foreign_claims(&self) -> impl Iterator<Item = (SingleClaim, &Arc<Statement>)> {
+    /// Returns the explicit claims in latest statements that are not on the followed branches, or not yet.
+    pub fn list_foreign_claims(&self) -> impl Iterator<Item = (PhaseClaim, &Arc<Statement>)> {
         self.members.iter().flat_map(|(_, member)| member.list_foreign_claims())
     }
 
@@ -135,7 +135,7 @@ impl Members {
     /// Cuts what was verified for a log back to `length`, after the followed branch has changed there.
     pub fn truncate_backing(&mut self, log: ChargerId, log_index: usize, length: u32) {
         self.verified.truncate_log(log_index, length);
-        self.members.iter_mut().for_each(|(_, member)| member.witnesses.drop_singles(log));
+        self.members.iter_mut().for_each(|(_, member)| member.witnesses.drop_explicit_claims(log));
     }
 
     /// Verifies claims between the final lengths and `ceilings`. Returns whether the rules must run again.
@@ -149,14 +149,14 @@ impl Members {
             for phase in [VotePhase::Accepted].into_iter().chain(VotePhase::TENTATIVE) {
                 // The table spares most reads of the statements themselves, which are rarely in the processor's cache.
                 let get_claims = |batch| self.claimed.get_lanes(phase, index, batch);
-                let need = match phase {
+                let priority = match phase {
                     _ if !member.has_open_digest(phase) => continue,
                     VotePhase::Voted | VotePhase::Ratified if verification.covers_phase(phase) => {
                         VerificationPriority::Now
                     }
-                    _ => verification.assess_need(phase, index, get_claims),
+                    _ => verification.assess_priority(phase, index, get_claims),
                 };
-                match need {
+                match priority {
                     VerificationPriority::Now => needs_tally |= member.verify_digests(phase, index, &mut verification),
                     VerificationPriority::Later if verification.holds_entries(get_claims) => {
                         member.close_digests(phase, 1)
@@ -165,7 +165,7 @@ impl Members {
                     VerificationPriority::Never => member.close_digests(phase, 0),
                 }
             }
-            needs_tally |= member.verify_singles(index, &mut verification);
+            needs_tally |= member.verify_explicit_claims(index, &mut verification);
         }
         needs_tally
     }

@@ -17,6 +17,7 @@ mod seals;
 mod stall;
 mod statements;
 mod validators;
+mod valley_votes;
 mod verification;
 mod witnesses;
 
@@ -35,6 +36,7 @@ use self::fork::Fork;
 pub use self::last_votes::LastClaims;
 pub use self::plan_status::PlanStatus;
 use self::stall::StallCheckpoint;
+pub use self::valley_votes::ValleyVotes;
 use crate::evidence::EvidenceStore;
 use crate::store::Store;
 use crate::{Identity, Replica};

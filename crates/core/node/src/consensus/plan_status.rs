@@ -4,9 +4,9 @@ use cowbridge_fba::{PlanId, QuorumSet};
 use cowbridge_protocol::ChargerId;
 
 use super::Committee;
+use crate::Replica;
 use crate::evidence::EvidenceStore;
 use crate::replica::LANE_COUNT;
-use crate::{AbsentValidators, Replica};
 
 #[derive(Clone, Debug)]
 pub struct PlanStatus {
@@ -21,23 +21,15 @@ pub struct PlanStatus {
     /// Whether the office has published a newer plan than `plan`.
     pub has_refused_plan: bool,
     pub has_earlier_open_plan: bool,
-    /// The logs in good standing whose switch to `plan` is not final here.
+    /// The active logs whose switch to `plan` is not final here.
     pub unswitched_logs: Vec<ChargerId>,
     /// Whether a quorum of `plan` claims to have accepted all that is final here, so that no node needs the earlier
     /// validators to catch up.
     pub is_handed_over: bool,
-    /// The silent ones of `absent_validators` that are in `quorum_set`.
-    pub silent_validators: Vec<ChargerId>,
-    pub absent_validators: AbsentValidators,
 }
 
 impl PlanStatus {
-    pub(crate) fn new(
-        committee: &Committee,
-        replica: &Replica,
-        evidence: &EvidenceStore,
-        absent_validators: AbsentValidators,
-    ) -> Self {
+    pub(crate) fn new(committee: &Committee, replica: &Replica, evidence: &EvidenceStore) -> Self {
         let (index, succession) = (committee.get_valley(), committee.get_succession());
         let (valley, plan) = (replica.get_directory().get_valleys().get_valley(index), succession.get_newest().plan);
         let (federation, quorum_set) = (committee.get_federation(), committee.get_federation().get_own_set());
@@ -66,8 +58,6 @@ impl PlanStatus {
             has_earlier_open_plan,
             unswitched_logs: valley.logs.iter().copied().filter(is_unswitched).collect(),
             is_handed_over,
-            silent_validators: quorum_set.collect_nodes().intersection(&absent_validators.silent).copied().collect(),
-            absent_validators,
         }
     }
 }

@@ -48,7 +48,7 @@ impl ConsensusContext<'_> {
             // The flags tell the office that these claims are the last ones, so the statement must hold them.
             is_stopped: log.get_ballot().is_stopped() && can_name(VotePhase::Echoed),
             is_sealed: log.get_ballot().is_sealed() && can_name(VotePhase::Ratified),
-            is_single: (log.get_ballot().is_stopped() && !is_concluded())
+            is_explicit: (log.get_ballot().is_stopped() && !is_concluded())
                 || log.get_length(VotePhase::Echoed) > log.get_accepted() + SINGLE_VOTE_LEAD
                 // Under a digest, the vote would count for the echoed branch.
                 || claims[VotePhase::Voted as usize].is_some()

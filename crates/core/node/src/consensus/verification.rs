@@ -3,7 +3,7 @@
 use cowbridge_protocol::{ChargerId, Section, Statement, ValleyIndex, Valleys, VotePhase};
 
 use super::length_table::LengthTable;
-use super::member::SingleClaim;
+use super::member::PhaseClaim;
 use crate::Replica;
 use crate::replica::{LANE_COUNT, Lanes, Log, combine_lanes, exceeds_anywhere, keep_lengths_above};
 
@@ -77,23 +77,23 @@ impl<'a> Verification<'a> {
 
     /// `get_claims` takes the index of a batch.
     #[inline]
-    pub fn assess_need(
+    pub fn assess_priority(
         &self,
         phase: VotePhase,
         member: usize,
         get_claims: impl Fn(usize) -> Lanes,
     ) -> VerificationPriority {
-        let mut need = VerificationPriority::Never;
+        let mut priority = VerificationPriority::Never;
         for (batch, (ceilings, floors)) in self.ceilings[phase as usize].iter().zip(&self.final_lengths).enumerate() {
             let (claims, known) =
                 (get_claims(batch), combine_lanes(&self.verified.get_lanes(phase, member, batch), floors, u32::max));
             if exceeds_anywhere(&combine_lanes(&claims, ceilings, u32::min), &known) {
                 return VerificationPriority::Now;
             } else if exceeds_anywhere(&claims, &known) {
-                need = VerificationPriority::Later;
+                priority = VerificationPriority::Later;
             }
         }
-        need
+        priority
     }
 
     /// Returns whether the replica holds as many entries as `get_claims` returns for each batch.
@@ -113,7 +113,7 @@ impl<'a> Verification<'a> {
     ) -> DigestCheck {
         let valleys = self.replica.get_directory().get_valleys();
         let claims = collect_batches(section.list_digested(phase), valleys, self.valley);
-        match self.assess_need(phase, member, |batch| claims[batch]) {
+        match self.assess_priority(phase, member, |batch| claims[batch]) {
             VerificationPriority::Never => return DigestCheck::Obsolete,
             VerificationPriority::Now if self.holds_entries(|batch| claims[batch]) => {}
             _ => return DigestCheck::Deferred,
@@ -158,11 +158,12 @@ impl<'a> Verification<'a> {
         phase: VotePhase,
         batch: usize,
         mask: Lanes,
-    ) -> impl Iterator<Item = SingleClaim> {
+    ) -> impl Iterator<Item = PhaseClaim> {
         let logs = &self.replica.get_directory().get_valleys().get_valley(self.valley).logs[batch * LANE_COUNT..];
-        let logs = logs.iter().zip(mask).filter(|&(&log, lane)| lane > 0 && statement.find_single(log).is_none());
+        let logs =
+            logs.iter().zip(mask).filter(|&(&log, lane)| lane > 0 && statement.find_explicit_claim(log).is_none());
         logs.filter_map(move |(&log, _)| {
-            Some(SingleClaim { log, phase, claim: self.replica.get_claim(log, statement.get_length(log, phase))? })
+            Some(PhaseClaim { log, phase, claim: self.replica.get_claim(log, statement.get_length(log, phase))? })
         })
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cowbridge_protocol::{ChargerId, Statement, VotePhase};
 
-use super::member::SingleClaim;
+use super::member::PhaseClaim;
 use super::verification::Verification;
 use crate::Replica;
 use crate::replica::{LANE_COUNT, Lanes, keep_lengths_above};
@@ -23,12 +23,12 @@ pub(super) struct Witnesses {
     digests: Vec<DigestWitness>,
     /// For the claims that `digests` do not cover: at most one per log and phase, and one more accept that implies an
     /// echo.
-    singles: Vec<(SingleClaim, Arc<Statement>)>,
+    explicit_claims: Vec<(PhaseClaim, Arc<Statement>)>,
 }
 
 impl Witnesses {
-    pub fn has_singles(&self) -> bool {
-        !self.singles.is_empty()
+    pub fn has_explicit_claims(&self) -> bool {
+        !self.explicit_claims.is_empty()
     }
 
     /// `log` has `log_index` in its valley.
@@ -40,8 +40,12 @@ impl Witnesses {
     ) -> impl Iterator<Item = &Arc<Statement>> {
         let key = (phase, (log_index / LANE_COUNT) as u16);
         let digested = self.digests.iter().find(|held| (held.phase, held.batch) == key).map(|held| &held.statement);
-        let singles = self.singles.iter().filter(move |(single, _)| (single.log, single.phase) == (log, phase));
-        digested.filter(|statement| statement.find_single(log).is_none()).into_iter().chain(singles.map(|item| &item.1))
+        let explicit_claims =
+            self.explicit_claims.iter().filter(move |(explicit, _)| (explicit.log, explicit.phase) == (log, phase));
+        digested
+            .filter(|statement| statement.find_explicit_claim(log).is_none())
+            .into_iter()
+            .chain(explicit_claims.map(|item| &item.1))
     }
 
     /// Makes `statement` the witness of `batch`. The previous one stays for the logs that are nonzero in
@@ -69,34 +73,36 @@ impl Witnesses {
             return self.digests.push(witness);
         };
         let previous = std::mem::replace(held, witness).statement;
-        for single in verification.list_digested_claims(&previous, phase, batch, omitted_lengths) {
-            self.keep_single(single, &previous, verification.get_replica());
+        for explicit in verification.list_digested_claims(&previous, phase, batch, omitted_lengths) {
+            self.keep_explicit_claim(explicit, &previous, verification.get_replica());
         }
     }
 
-    /// `single` must lie on the followed branch.
-    pub fn keep_single(&mut self, single: SingleClaim, statement: &Arc<Statement>, replica: &Replica) {
-        let SingleClaim { log, phase, claim } = single;
+    /// `explicit` must lie on the followed branch.
+    pub fn keep_explicit_claim(&mut self, explicit: PhaseClaim, statement: &Arc<Statement>, replica: &Replica) {
+        let PhaseClaim { log, phase, claim } = explicit;
         let is_same_kind =
             |other: &Statement| phase != VotePhase::Accepted || other.implies_echo(log) == statement.implies_echo(log);
         match self
-            .singles
+            .explicit_claims
             .iter_mut()
             .find(|(held, other)| (held.log, held.phase) == (log, phase) && is_same_kind(other))
         {
             // A stopped log repeats its last claims. Moving their witnesses on lets the older statements go.
-            Some(held) if held.0.claim.length <= claim.length => *held = (single, statement.clone()),
-            None if claim.length > replica.get_log(log).get_floor() => self.singles.push((single, statement.clone())),
+            Some(held) if held.0.claim.length <= claim.length => *held = (explicit, statement.clone()),
+            None if claim.length > replica.get_log(log).get_floor() => {
+                self.explicit_claims.push((explicit, statement.clone()))
+            }
             _ => {}
         }
     }
 
-    pub fn drop_singles(&mut self, log: ChargerId) {
-        self.singles.retain(|(single, _)| single.log != log);
+    pub fn drop_explicit_claims(&mut self, log: ChargerId) {
+        self.explicit_claims.retain(|(explicit, _)| explicit.log != log);
     }
 
     /// Every branch that can still matter contains the final prefix, so a claim within it conflicts with none.
-    pub fn drop_final_singles(&mut self, replica: &Replica) {
-        self.singles.retain(|(single, _)| single.claim.length > replica.get_log(single.log).get_floor());
+    pub fn drop_final_explicit_claims(&mut self, replica: &Replica) {
+        self.explicit_claims.retain(|(explicit, _)| explicit.claim.length > replica.get_log(explicit.log).get_floor());
     }
 }

@@ -20,7 +20,7 @@ pub(crate) use self::checks::EvidenceChecker;
 use self::unmatched_receipts::UnmatchedReceipts;
 use self::vote_paths::{PathSearch, VotePaths};
 use crate::Replica;
-use crate::store::{Convictions, Store};
+use crate::store::{Convictions, HaltCause, Store};
 
 /// Outlasts a road closure. Without an end, phones would fetch every prefix again after each eviction.
 const PREFIX_RELAY_DURATION_S: u64 = 30 * 86_400;
@@ -66,7 +66,7 @@ impl EvidenceStore {
     }
 
     /// Halts the node, which has met a signature of its own that it did not make.
-    pub fn halt_signing(&self, cause: &str, store: &mut Store) {
+    pub fn halt_signing(&self, cause: HaltCause, store: &mut Store) {
         #[cfg(feature = "tamper")]
         if self.is_colluding() {
             return;
@@ -178,7 +178,10 @@ impl EvidenceStore {
         replica.drop_out_of_order_blocks(charger);
         replica.mark_dirty(charger);
         if Some(replica.get_directory().get_voter(charger)) == replica.get_voter() {
-            self.halt_signing("conflicting or invalid data", store);
+            self.halt_signing(
+                HaltCause::Conviction { log: charger, held_length: replica.get_held_length(charger) },
+                store,
+            );
         }
     }
 
@@ -194,7 +197,7 @@ impl EvidenceStore {
         }
     }
 
-    /// See [`Node::is_active`](crate::Node::is_in_good_standing).
+    /// See [`Node::is_active`](crate::Node::is_active).
     pub fn is_active(&self, charger: ChargerId, replica: &Replica) -> bool {
         let is_stopped = replica.list_logs().get(charger.to_index()).is_some_and(|log| log.get_ballot().is_stopped());
         !is_stopped && self.find_conviction(charger, replica).is_none() && !replica.get_directory().is_retired(charger)

@@ -48,7 +48,7 @@ fn list_offered_logs(phone: &Summary, log_count: u32) -> Vec<ChargerId> {
     let listed = listing.logs.list_logs().iter().chain(listing.absent_logs.list_logs()).copied();
     // The upload may have brought enrolments.
     let enrolled = ChargerId::range(phone.logs.len() as u32..log_count);
-    let logs = listed.chain(enrolled).chain(phone.needs.iter().map(|need| need.log));
+    let logs = listed.chain(enrolled).chain(phone.entry_requests.iter().map(|request| request.log));
     let mut logs = Vec::from_iter(logs.filter(|log| log.0 < log_count));
     logs.sort();
     logs.dedup();
@@ -305,9 +305,11 @@ impl GossipView<'_> {
         };
         // A receipt leaves a phone with the log's end. Its need tells where the gap before that starts.
         let find_unique_start = |id| {
-            let (gap, claimed_length) =
-                (phone.needs.iter().find(|need| need.log == id), replica.get_log(id).get_claimed_accepted());
-            gap.map(|need| need.start).max(own_cursor).unwrap_or(0).max(claimed_length)
+            let (gap, claimed_length) = (
+                phone.entry_requests.iter().find(|request| request.log == id),
+                replica.get_log(id).get_claimed_accepted(),
+            );
+            gap.map(|request| request.start).max(own_cursor).unwrap_or(0).max(claimed_length)
         };
         Inventory {
             logs,

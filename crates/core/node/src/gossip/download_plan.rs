@@ -18,7 +18,7 @@ const RECENT_ENTRY_WEIGHT: usize = 20;
 /// therefore neither promotes nor demotes its valley.
 const MAX_RANKED_ENTRY_COUNT: usize = 256;
 const MAX_RECENT_ENTRY_COUNT: f32 = 64.0;
-/// The rank of a valley is its worth divided by a number from 1 to 1 plus this, by its distance from the phone's
+/// The rank of a valley is its priority divided by a number from 1 to 1 plus this, by its distance from the phone's
 /// partition.
 const PARTITION_BIAS: usize = 8;
 
@@ -102,9 +102,9 @@ fn order_pieces(
     let plan_valley = |(index, valley): (usize, &ValleyOffer)| {
         let logs = valley.logs.iter().copied().filter(|&log| Some(log) != own_log && !is_forked(log));
         let pieces = Vec::from_iter(logs.flat_map(&plan_log).flatten());
-        let worth = compute_priority(&pieces, inventory.recent_counts) * valley_count as u64
+        let priority = compute_priority(&pieces, inventory.recent_counts) * valley_count as u64
             / (valley_count + PARTITION_BIAS * index) as u64;
-        (Reverse(worth * valley.weight as u64), pieces)
+        (Reverse(priority * valley.weight as u64), pieces)
     };
     let valleys = inventory.valleys.iter().cycle().skip(usize::from(partition) * valley_count / 256).take(valley_count);
     let mut groups = Vec::from_iter(valleys.enumerate().map(plan_valley));
@@ -165,25 +165,27 @@ pub(super) fn plan_download(
 /// Plans the entries that the phone requests for other chargers, but not from the `sent_starts` on, which are indexed
 /// by log.
 pub(super) fn plan_requested_entries(inventory: &Inventory, phone: &Summary, sent_starts: &[u32]) -> Vec<Piece> {
-    let plan_need = |need: &cowbridge_sync::EntryRequest| {
-        let offer = inventory.logs.get(need.log.to_index())?;
-        let end = need.start.saturating_add(need.entry_count).min(offer.end).min(sent_starts[need.log]);
+    let plan_request = |request: &cowbridge_sync::EntryRequest| {
+        let offer = inventory.logs.get(request.log.to_index())?;
+        let end = request.start.saturating_add(request.entry_count).min(offer.end).min(sent_starts[request.log]);
         let authorized_start = offer.authorization_floor.unwrap_or(NO_AUTHORIZATIONS);
-        (need.start < end).then_some(Piece {
-            log: need.log,
-            entries: need.start..end,
+        (request.start < end).then_some(Piece {
+            log: request.log,
+            entries: request.start..end,
             authorized_start,
             has_start_hash: true,
         })
     };
-    phone.needs.iter().filter_map(plan_need).collect()
+    phone.entry_requests.iter().filter_map(plan_request).collect()
 }
 
 /// Plans what continues the phone's tips of the logs that are in no piece of `groups`, and in no request. Such a log
 /// has had no recent arrival, and the tip is too far behind for [`plan_download`].
 pub(super) fn plan_idle_entries(inventory: &Inventory, phone: &Summary, groups: &[Vec<Piece>]) -> Vec<Piece> {
     let mut is_planned = vec![false; inventory.logs.len()];
-    for log in groups.iter().flatten().map(|piece| piece.log).chain(phone.needs.iter().map(|need| need.log)) {
+    for log in
+        groups.iter().flatten().map(|piece| piece.log).chain(phone.entry_requests.iter().map(|request| request.log))
+    {
         is_planned.get_mut(log.to_index()).into_iter().for_each(|is_planned| *is_planned = true);
     }
     let offers =
@@ -218,14 +220,17 @@ mod tests {
     }
 
     #[test]
-    fn flood_hardly_changes_the_worth_of_its_valley() {
+    fn flood_hardly_changes_the_priority_of_its_valley() {
         let build_piece = |log, end| Piece { log, entries: 0..end, authorized_start: 0, has_start_hash: false };
         // Each of 45 logs has a third of a day's entries, of which most are recent.
         let (mut pieces, mut recent_counts) =
             (Vec::from_iter(ChargerId::range(0..45).map(|log| build_piece(log, 22))), [16.0; 45]);
-        let usual_worth = compute_priority(&pieces, &recent_counts);
+        let usual_priority = compute_priority(&pieces, &recent_counts);
         (pieces[0], recent_counts[0]) = (build_piece(ChargerId(0), 100_000), 100_000.0);
-        let flooded_worth = compute_priority(&pieces, &recent_counts);
-        assert!(flooded_worth.abs_diff(usual_worth) < usual_worth / 10, "{flooded_worth} against {usual_worth}");
+        let flooded_priority = compute_priority(&pieces, &recent_counts);
+        assert!(
+            flooded_priority.abs_diff(usual_priority) < usual_priority / 10,
+            "{flooded_priority} against {usual_priority}"
+        );
     }
 }

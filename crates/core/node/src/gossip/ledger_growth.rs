@@ -2,14 +2,13 @@
 //! certificates at any window, but its memory grows with the entries in flight. See
 //! `journal/decisions/gossip/distant-valleys.md`.
 
-use cowbridge_protocol::Directory;
+use cowbridge_protocol::{DAY_S, Directory};
 use cowbridge_sync::policy::SIZES;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, StatementCache};
 
 use super::arrivals::Arrivals;
 use crate::Replica;
 
-const DAY_S: i64 = 86_400;
 /// A measurement reads the length of every log.
 const SAMPLE_INTERVAL_S: u64 = 3 * 3_600;
 /// Per log and measurement, so that neither floods nor a history that arrives at once count as growth.

@@ -7,10 +7,10 @@ mod download;
 mod download_plan;
 mod ledger_growth;
 mod local_records;
+mod missing_data;
 mod overdue;
 mod priority;
 mod scope;
-mod shortfalls;
 mod summary;
 mod window_load;
 
@@ -24,9 +24,9 @@ use self::contact_rate::ContactRate;
 pub(crate) use self::download::RequestedRecords;
 use self::ledger_growth::{LedgerGrowth, estimate_listed_bytes};
 use self::local_records::LocalRecords;
+use self::missing_data::MissingDataReports;
 use self::overdue::OverdueCheckpoint;
 pub(crate) use self::scope::ScopeSelector;
-use self::shortfalls::Shortfalls;
 use self::window_load::WindowLoad;
 use crate::Replica;
 use crate::consensus::Consensus;
@@ -51,7 +51,7 @@ pub(crate) struct Gossip {
     /// Where the window of the last download has cut the own log, unless that download started at this cursor.
     pub own_cursor: Option<u32>,
     contact_count: u64,
-    shortfalls: Shortfalls,
+    missing_data: MissingDataReports,
     pub overdue: OverdueCheckpoint,
     pub key_pages: cowbridge_sync::KeyPageCache,
 }
@@ -82,7 +82,7 @@ impl Gossip {
             local_records: LocalRecords::default(),
             own_cursor: None,
             contact_count: 0,
-            shortfalls: Shortfalls::default(),
+            missing_data: MissingDataReports::default(),
             overdue: OverdueCheckpoint::load(replica.get_data_disk())?,
             key_pages: Default::default(),
         })
@@ -164,19 +164,19 @@ impl Gossip {
         self.local_records.note_arrival(number, consensus, replica, time);
     }
 
-    pub fn receive_shortfall(
+    pub fn receive_missing_data(
         &mut self,
         report: MissingDataReport,
         is_transient: bool,
         replica: &Replica,
         time: i64,
     ) -> Result<(), DecodeError> {
-        self.shortfalls.insert_report(report, is_transient, replica, &self.arrivals, time)
+        self.missing_data.insert_report(report, is_transient, replica, &self.arrivals, time)
     }
 
     /// Returns what to ask the visitor to fetch for another charger.
-    pub fn select_shortfall(&mut self, salt: &Salt, time: i64) -> Option<MissingDataReport> {
-        self.shortfalls.select_shortfall(salt, time).cloned()
+    pub fn select_missing_data(&mut self, salt: &Salt, time: i64) -> Option<MissingDataReport> {
+        self.missing_data.select_missing_data(salt, time).cloned()
     }
 
     fn find_first_untaken(&self, id: ChargerId, replica: &Replica) -> u32 {

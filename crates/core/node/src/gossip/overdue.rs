@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use cowbridge_protocol::ChargerId;
-use cowbridge_storage::{Disk, StorageError, save_value};
+use cowbridge_storage::{Disk, StorageError, load_or_default, save_value};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
-use crate::monitor::load_or_default;
 
 const CHECKPOINT_FILE: &str = "overdue-checkpoint";
 const CHECKPOINT_VERSION: u16 = 1;

@@ -26,7 +26,7 @@ const MAX_PENDING_LOG_COUNT: usize = 48;
 
 /// What the node knows when the phone's report has arrived.
 pub(crate) struct ScopeSelector<'a> {
-    offer: GossipView<'a>,
+    view: GossipView<'a>,
     report: &'a DigestReport,
     salt: &'a Salt,
     differences: Vec<ValleyDifference>,
@@ -40,25 +40,25 @@ fn estimate_difference_bytes(difference: &ValleyDifference, log_count: usize) ->
 }
 
 impl<'a> ScopeSelector<'a> {
-    pub fn new(offer: GossipView<'a>, digests: &ValleyDigests, report: &'a DigestReport, salt: &'a Salt) -> Self {
-        let differences = digests.compare_valleys(report, offer.replica.get_directory().get_valleys());
-        Self { offer, report, salt, differences }
+    pub fn new(view: GossipView<'a>, digests: &ValleyDigests, report: &'a DigestReport, salt: &'a Salt) -> Self {
+        let differences = digests.compare_valleys(report, view.replica.get_directory().get_valleys());
+        Self { view, report, salt, differences }
     }
 
     /// Lists the valleys that the digests have covered.
     fn list_valleys(&self) -> impl Iterator<Item = (ValleyIndex, &ValleyDifference)> {
-        let valleys = self.offer.replica.get_directory().get_valleys().list_valleys();
+        let valleys = self.view.replica.get_directory().get_valleys().list_valleys();
         valleys.map(|(valley, _)| valley).zip(&self.differences)
     }
 
     /// Returns the logs that are listed even if their tips are equal, because the ends read more than their tips.
     fn list_required_logs(&self, summary: &Summary, time: i64) -> Vec<ChargerId> {
-        let evidence = self.offer.evidence;
+        let evidence = self.view.evidence;
         let accused = evidence.get_convictions().iter().filter(|&(&log, proof)| {
             AccusationClass::from_evidence(proof) == Some(AccusationClass::Entry)
                 && evidence.is_recently_accused(log, time)
         });
-        let mut logs = Vec::from_iter(self.offer.replica.get_own_log().into_iter().chain(accused.map(|(&log, _)| log)));
+        let mut logs = Vec::from_iter(self.view.replica.get_own_log().into_iter().chain(accused.map(|(&log, _)| log)));
         logs.extend(self.report.requested_logs.list_logs().iter().filter(|log| log.to_index() < summary.logs.len()));
         logs
     }
@@ -70,7 +70,7 @@ impl<'a> ScopeSelector<'a> {
         near_valleys: &[ValleyIndex],
         window_bytes: usize,
     ) -> (Vec<ValleyIndex>, Vec<ValleyIndex>) {
-        let valleys = self.offer.replica.get_directory().get_valleys();
+        let valleys = self.view.replica.get_directory().get_valleys();
         let (is_required, valley_count) = (required_logs.mark_valleys(valleys), valleys.list_valleys().len());
         let mut distance_ranks = vec![NEAR_VALLEY_COUNT; valley_count];
         for (rank, &valley) in near_valleys.iter().take(NEAR_VALLEY_COUNT).enumerate() {
@@ -109,7 +109,7 @@ impl<'a> ScopeSelector<'a> {
         summary: &Summary,
         describe_log: impl Fn(ChargerId) -> LogPosition,
     ) -> Vec<ChargerId> {
-        let valleys = self.offer.replica.get_directory().get_valleys();
+        let valleys = self.view.replica.get_directory().get_valleys();
         let (mut lacking, mut pending) = (Vec::new(), Vec::new());
         let is_pending = |position: LogPosition| position.claimed_length < position.end;
         for (valley, _) in self.list_valleys().filter(|(_, it)| !it.has_other_logs && it.own_entry_count > 0) {
@@ -128,15 +128,15 @@ impl<'a> ScopeSelector<'a> {
     /// Returns the valleys whose signers are listed, and removes the others from `summary`. The own signer stays,
     /// because the upload may lead to a new statement.
     fn select_statement_valleys(&self, summary: &mut Summary) -> Vec<ValleyIndex> {
-        let (valleys, voter) = (self.offer.replica.get_directory().get_valleys(), self.offer.replica.get_voter());
+        let (valleys, voter) = (self.view.replica.get_directory().get_valleys(), self.view.replica.get_voter());
         // Per valley: its signers, and whether the node requests one itself.
         let mut interests = vec![(0, false); valleys.list_valleys().len()];
         for position in &summary.statements {
             if let Some(valley) = valleys.find_valley(position.signer) {
                 let (count, is_requested) = &mut interests[usize::from(valley)];
                 *count += 1;
-                *is_requested |= position.interest_age_hours == 0
-                    || (self.offer.gossip.has_distant_valleys && position.is_distant());
+                *is_requested |=
+                    position.interest_age_hours == 0 || (self.view.gossip.has_distant_valleys && position.is_distant());
             }
         }
         let own_valley = voter.and_then(|id| valleys.find_valley(id));
@@ -163,7 +163,7 @@ impl<'a> ScopeSelector<'a> {
     /// collects.
     /// The upload may lead to new signatures in those.
     fn select_checkpoints(&self, positions: &[CheckpointPosition]) -> [Vec<CheckpointPosition>; 2] {
-        let valleys = self.offer.replica.get_directory().get_valleys();
+        let valleys = self.view.replica.get_directory().get_valleys();
         let (mut listed, mut assumed) = (Vec::new(), Vec::new());
         for ((valley, own), difference) in
             CheckpointPosition::index_by_valley(positions, valleys).into_iter().zip(&self.differences)
@@ -193,12 +193,11 @@ impl<'a> ScopeSelector<'a> {
         window_bytes: usize,
         time: i64,
     ) -> (SummaryScope, Vec<CheckpointPosition>) {
-        let (valleys, log_count) = (self.offer.replica.get_directory().get_valleys(), summary.logs.len());
+        let (valleys, log_count) = (self.view.replica.get_directory().get_valleys(), summary.logs.len());
         let list_logs = |&valley: &ValleyIndex| valleys.get_valley(valley).logs.iter().copied();
         // Another contact may have brought an enrolment since the summary.
         let is_summarized = |log: &ChargerId| log.to_index() < log_count;
-        let (mut logs, describe_log) =
-            (self.list_required_logs(summary, time), self.offer.prepare_positions(self.salt));
+        let (mut logs, describe_log) = (self.list_required_logs(summary, time), self.view.prepare_positions(self.salt));
         let urgent_logs = logs.iter().chain(&summary.priority_logs).copied().collect();
         let (listed, skipped) = self.select_log_valleys(urgent_logs, near_valleys, window_bytes);
         logs.extend(listed.iter().flat_map(list_logs).chain(self.list_unauthorized_logs(summary, &describe_log)));

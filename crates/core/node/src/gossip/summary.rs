@@ -17,21 +17,21 @@ use crate::replica::Log;
 /// Usually only the valleys with validators do. Where those are not connected, the log falls overdue everywhere,
 /// and its authorizations then cross the valleys between them too.
 pub(super) struct AuthorizationFloors<'a> {
-    offer: &'a GossipView<'a>,
+    view: &'a GossipView<'a>,
     /// It takes a pass over all logs, and matters only if one is overdue.
     is_lagging_widely: OnceCell<bool>,
 }
 
 impl AuthorizationFloors<'_> {
     pub fn find_floor(&self, id: ChargerId) -> Option<u32> {
-        let (offer, log) = (self.offer, self.offer.replica.get_log(id));
+        let (view, log) = (self.view, self.view.replica.get_log(id));
         // A node that lags cannot tell whether validators are waiting.
-        let is_overdue = offer.gossip.overdue.get_overdue_length(id) > log.get_finalized()
-            && !self.is_lagging_widely.get_or_init(|| offer.is_lagging_widely());
-        if Some(id) == offer.replica.get_own_log() || is_overdue {
+        let is_overdue = view.gossip.overdue.get_overdue_length(id) > log.get_finalized()
+            && !self.is_lagging_widely.get_or_init(|| view.is_lagging_widely());
+        if Some(id) == view.replica.get_own_log() || is_overdue {
             return Some(log.get_finalized());
         }
-        offer.consensus.find_committee(id, offer.replica)?.is_nearby().then(|| log.get_claimed_accepted())
+        view.consensus.find_committee(id, view.replica)?.is_nearby().then(|| log.get_claimed_accepted())
     }
 }
 
@@ -43,7 +43,7 @@ fn describe_tip(log: &Log, salt: &Salt) -> LogPosition {
 
 impl GossipView<'_> {
     pub(super) fn prepare_floors(&self) -> AuthorizationFloors<'_> {
-        AuthorizationFloors { offer: self, is_lagging_widely: OnceCell::new() }
+        AuthorizationFloors { view: self, is_lagging_widely: OnceCell::new() }
     }
 
     /// Returns a function that gives the whole position of a log.

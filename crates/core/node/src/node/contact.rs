@@ -26,6 +26,7 @@ pub enum Event {
     Committed,
 }
 
+#[derive(strum::IntoStaticStr)]
 enum Phase {
     Handshake,
     Sale,
@@ -57,7 +58,7 @@ pub struct Contact {
     has_digest_request: bool,
     phone_snapshots: Vec<SnapshotRequest>,
     requested_records: RequestedRecords,
-    has_shortfall_report: bool,
+    has_missing_data_report: bool,
     unverified_statements: StatementBatch,
     /// Each receipt can cost a replay of its log, so the limit is per contact.
     receipt_count: usize,
@@ -85,7 +86,7 @@ impl Contact {
             has_digest_request: false,
             phone_snapshots: Vec::new(),
             requested_records: RequestedRecords::default(),
-            has_shortfall_report: false,
+            has_missing_data_report: false,
             unverified_statements: StatementBatch::default(),
             receipt_count: 0,
             invalid_signature_count: 0,
@@ -159,7 +160,7 @@ impl Contact {
                 self.unsent_evidence.extend(new_evidence.map(|(&id, evidence)| (id, evidence.clone())));
                 // Room for `End`.
                 let sender = Sender::new(&mut self.link, 4);
-                node.gossip.own_cursor = node.get_offer().send_download(
+                node.gossip.own_cursor = node.get_gossip_view().send_download(
                     sender,
                     summary,
                     std::mem::take(&mut self.requested_records),
@@ -203,7 +204,7 @@ impl Contact {
             unreachable!("the caller has matched the phase")
         };
         let (mut summary, window_bytes) = (std::mem::take(summary), self.link.get_window_bytes());
-        let selector = ScopeSelector::new(node.get_offer(), digests, report, &self.salt);
+        let selector = ScopeSelector::new(node.get_gossip_view(), digests, report, &self.salt);
         let (scope, assumed_checkpoints) =
             selector.narrow_summary(&mut summary, node.list_valleys_by_distance(), window_bytes, time);
         self.assumed_checkpoints = assumed_checkpoints;
@@ -249,6 +250,7 @@ impl Contact {
 
     fn handle_message(&mut self, node: &mut Node, message: Message, time: i64) -> Result<Option<Event>, ContactError> {
         let is_transient = matches!(message, Message::TransientMissingDataReport(_));
+        let message_name = message.get_name();
         match (&self.phase, message) {
             (Phase::Sale | Phase::Upload(_), Message::Records(records)) => {
                 self.invalid_signature_count += node.receive_records(records, time)?;
@@ -257,7 +259,7 @@ impl Contact {
             (Phase::Sale, Message::DigestRequest) if !self.has_digest_request => self.has_digest_request = true,
             (Phase::Sale, Message::Begin { mut accused, receipts }) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {
                 accused.sort_unstable();
-                self.unsent_evidence = node.get_offer().list_missing_evidence(&accused, &self.salt, time);
+                self.unsent_evidence = node.get_gossip_view().list_missing_evidence(&accused, &self.salt, time);
                 let statuses = EvidenceChecker::new(&node.replica).list_receipt_statuses(&receipts);
                 self.link.send(&Message::ReceiptStatuses(statuses))?;
                 let budget_bytes = LIMITS.evidence.scale_bytes(self.link.get_window_bytes());
@@ -266,10 +268,10 @@ impl Contact {
                 if !keys.is_empty() {
                     self.link.send(&KeyPosition::encode_positions(keys, &self.link))?;
                 }
-                if let Some(shortfall) = node.gossip.select_shortfall(&self.salt, time) {
+                if let Some(missing_data) = node.gossip.select_missing_data(&self.salt, time) {
                     // It must not take the bytes of a short window.
                     let reserved_bytes = self.link.count_remaining_bytes() / 16 * 15;
-                    self.link.try_send(&Message::MissingDataReport(shortfall), reserved_bytes);
+                    self.link.try_send(&Message::MissingDataReport(missing_data), reserved_bytes);
                 }
                 let checkpoints = node.list_checkpoint_positions(&self.link, &self.salt, time);
                 node.send_snapshot_requests(&mut self.link, time);
@@ -282,7 +284,7 @@ impl Contact {
                     self.send_digests(node, summary)?;
                 } else {
                     let logs = ChargerId::range(0..summary.logs.len() as u32);
-                    summary.logs = logs.map(node.get_offer().prepare_positions(&self.salt)).collect();
+                    summary.logs = logs.map(node.get_gossip_view().prepare_positions(&self.salt)).collect();
                     self.send_summary(summary)?;
                 }
             }
@@ -302,10 +304,10 @@ impl Contact {
             }
             (Phase::Upload(_), Message::KeyPositions(keys)) => self.phone_keys = KeyPosition::check_limits(keys)?,
             (Phase::Upload(_), Message::MissingDataReport(report) | Message::TransientMissingDataReport(report))
-                if !self.has_shortfall_report =>
+                if !self.has_missing_data_report =>
             {
-                self.has_shortfall_report = true;
-                node.gossip.receive_shortfall(report, is_transient, &node.replica, time)?;
+                self.has_missing_data_report = true;
+                node.gossip.receive_missing_data(report, is_transient, &node.replica, time)?;
             }
             (Phase::Upload(_), Message::RecordRequest(request)) => {
                 self.requested_records = RequestedRecords::decode(&request)?
@@ -347,7 +349,7 @@ impl Contact {
                 node.send_release_pieces(&mut self.link, &inventory, &self.salt);
                 self.send_end()?;
             }
-            _ => return Err(ContactError::Protocol("a message is out of order or oversized")),
+            (phase, _) => return Err(ContactError::UnexpectedMessage { phase: phase.into(), message: message_name }),
         }
         Ok(None)
     }

@@ -9,13 +9,14 @@ use cowbridge_protocol::{
     AccountRows, Accusation, ChargerId, Claim, ClaimPair, DecodeError, DriverId, EntryId, Evidence, Proof, Receipt,
     ReceiptTerms, ReceivedStatement, Record, RecordRun, Segment, VerifyError,
 };
+use cowbridge_storage::{Disk, StorageError};
 use cowbridge_sync::{ReceiptStatus, StatementCache};
 
 use crate::evidence::EvidenceChecker;
 use crate::replica::{AccountEvictor, AccountReporter, ReportPurpose};
 use crate::{
-    AppliedEntry, ChargerActivity, FinalityStatus, Identity, Node, NodeError, Notice, PlanStatus, Replica, ScrubCursor,
-    Statistics, Unavailable,
+    AppliedEntry, Identity, Node, NodeError, Notice, PlanStatus, Replica, ScrubCursor, Statistics, Unavailable,
+    ValleyVotes,
 };
 
 impl Node {
@@ -62,7 +63,7 @@ impl Node {
     /// Returns lists of segments with the own entries that no other honest charger is known to hold. If those exceed
     /// `max_bytes`, it returns [`Self::encode_untaken_entries`].
     pub fn encode_unreplicated_entries(&self, max_bytes: usize) -> Vec<Vec<u8>> {
-        self.get_offer().encode_unreplicated_entries(max_bytes)
+        self.get_gossip_view().encode_unreplicated_entries(max_bytes)
     }
 
     /// A receipt without a valid signature stays pending. Any other answer would tell a phone whether it has guessed
@@ -115,67 +116,26 @@ impl Node {
         self.consensus.replay_claim(final_state, claim, visit, &self.replica)
     }
 
+    pub fn list_valley_votes(&self) -> impl Iterator<Item = ValleyVotes<'_>> {
+        let Self { replica, evidence, .. } = self;
+        self.consensus.list_committees().iter().map(|committee| ValleyVotes { committee, replica, evidence })
+    }
+
     pub fn list_plan_statuses(&self) -> impl Iterator<Item = PlanStatus> {
-        self.consensus.list_committees().iter().map(|committee| {
-            let absent_validators = self.monitor.find_absent_validators(committee, &self.replica);
-            PlanStatus::new(committee, &self.replica, &self.evidence, absent_validators)
-        })
+        self.list_valley_votes().map(ValleyVotes::get_plan_status)
     }
 
-    /// Only the office knows the arrival times, so at a charger no valley has an oldest entry.
-    pub fn list_finality_statuses(&self) -> impl Iterator<Item = FinalityStatus> {
-        let committees = self.consensus.list_committees().iter();
-        committees.map(|committee| self.monitor.get_status(committee, &self.replica, &self.evidence))
+    /// For the files that the node's owner keeps in the data directory.
+    pub fn get_data_disk(&self) -> &dyn Disk {
+        self.replica.get_data_disk()
     }
 
-    /// Returns when the office last committed a phone's updates.
-    pub fn get_last_contact_time(&self) -> Option<i64> {
-        self.monitor.get_last_contact_time()
-    }
-
-    /// For the office, at its start at `time`: notes whether it may have missed signatures since its last contact.
-    pub fn resume_finality_monitor(&mut self, time: i64) {
-        self.monitor.resume(&self.replica, time);
-    }
-
-    /// Has a row for each charger whose signature the office held at a contact, or may have missed. Empty at a charger.
-    pub fn get_charger_activities(&self) -> &BTreeMap<ChargerId, ChargerActivity> {
-        self.monitor.get_charger_activities()
-    }
-
-    /// Returns when the first entry of `log` that is not final reached the office.
-    pub fn find_pending_arrival_time(&self, log: ChargerId) -> Option<i64> {
-        self.monitor.find_arrival_time(log, &self.replica)
-    }
-
-    /// Returns how long the office waits for the median charger.
-    pub fn get_typical_timeouts(&self) -> crate::Timeouts {
-        self.monitor.get_typical_timeouts()
-    }
-
-    /// They are at least the typical ones.
-    pub fn get_timeouts(&self, charger: ChargerId) -> crate::Timeouts {
-        self.monitor.get_timeouts(charger, &self.replica)
-    }
-
-    /// For the office: notes a contact with the phone of `driver` over the internet.
-    pub fn record_online_member(&mut self, driver: cowbridge_protocol::DriverId, time: i64) {
-        self.monitor.record_online_member(driver, time);
-    }
-
-    pub fn count_daily_online_members(&self, time: i64) -> f64 {
-        self.monitor.count_daily_online_members(time)
-    }
-
-    /// Returns the consents that statements have declared to the office, other than the default. Empty at a charger.
-    pub fn get_plan_consents(&self) -> &BTreeMap<ChargerId, cowbridge_fba::PlanConsent> {
-        self.monitor.get_plan_consents()
-    }
-
-    /// Takes the consent that the statement of `charger` with the counter `minute` has declared, unless a later one is
-    /// known.
-    pub fn restore_plan_consent(&mut self, charger: ChargerId, minute: u32, consent: cowbridge_fba::PlanConsent) {
-        self.monitor.restore_plan_consent(charger, minute, consent);
+    /// Runs `write` on the data directory. An error takes the node out of service.
+    pub fn write_data(
+        &mut self,
+        write: impl FnOnce(&mut dyn Disk) -> Result<(), StorageError>,
+    ) -> Result<(), NodeError> {
+        self.store.write_durably(|_| Ok(write(self.replica.get_data_disk_mut())?))
     }
 
     pub fn get_identity(&self) -> &Identity {
@@ -270,7 +230,7 @@ impl Node {
     /// Checking an entry that has already been applied replays its whole log, so it happens only while `replay_count`
     /// is positive, and lowers it.
     pub fn receive_accusation(&mut self, accusation: &Accusation, replay_count: &mut u32) -> Result<(), VerifyError> {
-        self.begin_round().receive_accusation(accusation, replay_count)
+        self.begin_consensus().receive_accusation(accusation, replay_count)
     }
 
     pub fn receive_proof(&mut self, accused: ChargerId, proof: &Proof) -> Result<(), VerifyError> {
@@ -284,22 +244,22 @@ impl Node {
     }
 
     pub fn receive_statement(&mut self, bytes: &[u8], time: i64) -> Result<(), VerifyError> {
-        self.begin_round().receive_statement(bytes, time)
+        self.begin_consensus().receive_statement(bytes, time)
     }
 
     /// Takes the statements before the first invalid one, and skips those of unknown chargers.
     pub(crate) fn receive_statements(&mut self, encodings: &[ReceivedStatement], time: i64) -> Result<(), VerifyError> {
-        self.begin_round().receive_statements(encodings, time)
+        self.begin_consensus().receive_statements(encodings, time)
     }
 
     /// Takes a list of segments. Returns the number of invalid signatures in it.
     pub fn receive_segments(&mut self, bytes: &[u8]) -> Result<usize, DecodeError> {
-        self.begin_round().receive_segments(bytes)
+        self.begin_consensus().receive_segments(bytes)
     }
 
     /// Takes segments that answer requested heads. Returns the number of invalid signatures.
     pub fn receive_branches(&mut self, bytes: &[u8]) -> Result<usize, DecodeError> {
-        self.begin_round().receive_branches(bytes)
+        self.begin_consensus().receive_branches(bytes)
     }
 
     /// For the office, which offers its latest records to every phone, however old they are. Affects only speed.
@@ -316,9 +276,9 @@ impl Node {
     pub fn scrub_whole_archive(&mut self) {
         let mut cursor = ScrubCursor::default();
         while self.scrub_archive(&mut cursor) {}
-        let mut round = self.begin_round();
-        round.repair_damage();
-        round.run_voting_rules();
+        let mut context = self.begin_consensus();
+        context.repair_damage();
+        context.run_voting_rules();
     }
 
     /// Drops the notices for which `is_needed` is false, except those of foreign transfers.
@@ -348,12 +308,12 @@ impl Node {
     /// Verifies the digests of the committee with index `next_committee`, checks some of the entries that they make
     /// acceptable, and advances the index once none is left. Returns whether more steps remain.
     pub fn verify_received_statements(&mut self, next_committee: &mut usize) -> bool {
-        self.begin_round().verify_received_statements(next_committee)
+        self.begin_consensus().verify_received_statements(next_committee)
     }
 
     /// Checks the entries that have arrived in some logs from `next_log` on, and advances it. Returns whether more logs
     /// remain.
     pub fn check_received_entries(&mut self, next_log: &mut ChargerId) -> bool {
-        self.begin_round().check_received_entries(next_log)
+        self.begin_consensus().check_received_entries(next_log)
     }
 }

@@ -19,7 +19,7 @@ impl Node {
     pub fn list_incomplete_logs(&self) -> Vec<IncompleteLog> {
         let describe_log = |id| {
             let log = self.replica.get_log(id);
-            let missing_entry_count = self.get_offer().find_replicated_length(id).saturating_sub(log.get_held());
+            let missing_entry_count = self.get_gossip_view().find_replicated_length(id).saturating_sub(log.get_held());
             let missing_record = match log.get_rejection() {
                 Some(&Rejection::Pending(Dependency::Record(number))) => Some(number),
                 _ => None,

@@ -26,7 +26,7 @@ use cowbridge_fba::QuorumPolicy;
 use cowbridge_ledger::Founders;
 use cowbridge_protocol::Statement;
 use cowbridge_storage::Disk;
-use cowbridge_sync::{Peer, Salt, Summary};
+use cowbridge_sync::{Salt, Summary};
 
 pub use self::contact::{Contact, Event};
 pub use self::key_exchange::KeyAbsence;
@@ -43,7 +43,6 @@ use crate::checkpoints::Checkpoints;
 use crate::consensus::{Consensus, ConsensusContext};
 use crate::evidence::EvidenceStore;
 use crate::gossip::{Gossip, GossipView};
-use crate::monitor::FinalityMonitor;
 use crate::releases::ReleaseStore;
 use crate::store::Store;
 use crate::{Identity, Network, NodeError, Replica, load_identity};
@@ -62,12 +61,12 @@ pub struct Node {
     consensus: Consensus,
     checkpoints: Checkpoints,
     gossip: Gossip,
-    monitor: FinalityMonitor,
     releases: ReleaseStore,
     reporting: Reporting,
     valley_selector: ValleySelector,
     /// A valley's snapshot has changed the replica since the last commit.
     has_uncommitted_installation: bool,
+    commit_count: u64,
 }
 
 impl Node {
@@ -108,7 +107,6 @@ impl Node {
         store.restore_ballots(&mut replica);
         let checkpoints = Checkpoints::open(&*store.secure_disk, &mut replica, &identity)?;
         let (gossip, reporting) = (Gossip::open(&replica)?, Reporting::default());
-        let monitor = FinalityMonitor::open(replica.get_data_disk())?;
         let releases = ReleaseStore::open(replica.get_data_disk());
         let valley_selector = ValleySelector::default();
         let mut node = Self {
@@ -119,17 +117,17 @@ impl Node {
             consensus,
             checkpoints,
             gossip,
-            monitor,
             releases,
             reporting,
             valley_selector,
             has_uncommitted_installation: false,
+            commit_count: 0,
         };
         node.select_valley_states(None);
-        node.begin_round().run_voting_rules();
+        node.begin_consensus().run_voting_rules();
         // The journal's entries may cite distant logs, whose totals were restored after the last snapshot.
         while node.replica.restore_needed_totals() {
-            node.begin_round().run_voting_rules();
+            node.begin_consensus().run_voting_rules();
         }
         node.replica.mark_all_dirty();
         node.gossip.resume_own_log(&node.replica);
@@ -140,36 +138,31 @@ impl Node {
     pub fn commit(&mut self, time: i64) -> Result<(), NodeError> {
         self.guard_keys();
         self.store.begin_commit(time)?;
-        self.begin_round().repair_damage();
+        self.begin_consensus().repair_damage();
         self.update_valley_states(time);
         self.begin_certification(time).take_new_certificates();
         self.begin_certification(time).read_transfer_lists();
-        let mut round = self.begin_round();
-        round.run_voting_rules();
-        let scopes = round.list_due_scopes(time);
+        let mut context = self.begin_consensus();
+        context.run_voting_rules();
+        let scopes = context.list_due_scopes(time);
         self.evidence.drop_matched_receipts(&self.replica);
         self.gossip.record_arrivals(&self.replica, time);
         let permits = self.store.save_ballots(&scopes, &mut self.replica, &self.identity, time)?;
         self.begin_certification(time).guard_heads()?;
-        self.begin_round().update_stall_checkpoint(time)?;
+        self.begin_consensus().update_stall_checkpoint(time)?;
         self.store.write_durably(|_| Ok(self.gossip.overdue.update_and_save(&mut self.replica, time)?))?;
         self.store.write_durably(|_| Ok(self.evidence.save_accusations(self.replica.get_data_disk_mut(), time)?))?;
         self.store.compact_if_due(&mut self.replica, self.evidence.get_convictions(), time)?;
-        permits.into_iter().for_each(|permit| self.begin_round().publish_statement(permit, time));
+        permits.into_iter().for_each(|permit| self.begin_consensus().publish_statement(permit, time));
         self.begin_certification(time).sign_checkpoints();
         self.begin_certification(time).compute_transfer_lists();
-        if self.identity.peer == Peer::Office {
-            self.monitor.record_contact(&self.consensus, &self.replica, &self.evidence, time);
-            if self.monitor.is_save_due(time) {
-                self.save_finality_monitor(time)?;
-            }
-        }
+        self.commit_count += 1;
         Ok(())
     }
 
-    /// Makes the ages of entries and the lags of validators durable. Commits do so only once an hour.
-    pub fn save_finality_monitor(&mut self, time: i64) -> Result<(), NodeError> {
-        self.store.write_durably(|_| Ok(self.monitor.save_changes(self.replica.get_data_disk_mut(), time)?))
+    /// Returns how many calls of [`Self::commit`] have succeeded since the start.
+    pub fn get_commit_count(&self) -> u64 {
+        self.commit_count
     }
 
     /// Commits, or makes only the journal and the own log durable if the last commit is recent.
@@ -189,18 +182,18 @@ impl Node {
         self.request_distant_statements(time);
         // A tip also moves by branches and by the guard's tail, and phones skip the blocks that the summary lists.
         for run in self.replica.get_out_of_order_blocks().list_runs() {
-            self.begin_round().attach_blocks(run.log);
+            self.begin_consensus().attach_blocks(run.log);
         }
-        let summary = self.get_offer().summarize_replica(salt);
+        let summary = self.get_gossip_view().summarize_replica(salt);
         Summary { statements: self.consensus.summarize_statements(&self.replica, time, salt), ..summary }
     }
 
-    fn begin_round(&mut self) -> ConsensusContext<'_> {
+    fn begin_consensus(&mut self) -> ConsensusContext<'_> {
         let Self { identity, replica, store, evidence, consensus, .. } = self;
         ConsensusContext { identity, replica, store, evidence, consensus }
     }
 
-    fn get_offer(&self) -> GossipView<'_> {
+    fn get_gossip_view(&self) -> GossipView<'_> {
         let Self { replica, evidence, consensus, checkpoints, gossip, .. } = self;
         GossipView { replica, evidence, consensus, checkpoints: checkpoints.get_cache(), gossip }
     }

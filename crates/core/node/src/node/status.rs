@@ -86,7 +86,7 @@ impl Node {
         })
     }
 
-    /// Returns the number of logs in good standing whose next entry has an operation of a later release.
+    /// Returns the number of active logs whose next entry has an operation of a later release.
     pub fn count_unreadable_logs(&self) -> usize {
         let logs = ChargerId::enumerate(self.replica.list_logs()).filter(|&(id, _)| self.is_active(id));
         logs.filter(|(_, log)| log.get_rejection() == Some(&Rejection::Pending(Dependency::Release))).count()

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cowbridge_protocol::{ChargerId, Claim, Entry, Operation, Record, Segment};
 use cowbridge_sync::Peer;
 
+use crate::store::HaltCause;
 use crate::store::{LogChange, Store};
 use crate::{Node, NodeError, Replica};
 
@@ -57,8 +58,9 @@ impl Node {
             return Ok(false);
         };
         self.require_storage()?;
-        if self.replica.get_held_length(successor) > 0 {
-            self.evidence.halt_signing("an entry of its successor log", &mut self.store);
+        let held_length = self.replica.get_held_length(successor);
+        if held_length > 0 {
+            self.evidence.halt_signing(HaltCause::SuccessorLog { log: successor, held_length }, &mut self.store);
             return Ok(false);
         }
         self.begin_successor_log(time)?;

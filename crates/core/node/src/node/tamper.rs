@@ -75,19 +75,19 @@ impl Node {
         reused_counter: Option<u32>,
     ) -> Option<Arc<Statement>> {
         let counter = self.store.take_unguarded_counter();
-        let round = self.begin_round();
-        let mut draft = round.draft_statement(Scope::Primary, reused_counter.unwrap_or(counter))?;
+        let context = self.begin_consensus();
+        let mut draft = context.draft_statement(Scope::Primary, reused_counter.unwrap_or(counter))?;
         for section in &mut draft.sections {
             section.quorum_set = quorum_set.unwrap_or(section.quorum_set);
             for log in &mut section.logs {
-                (log.is_stopped, log.is_sealed, log.is_single) = (false, false, false_claims.contains_key(&log.log));
+                (log.is_stopped, log.is_sealed, log.is_explicit) = (false, false, false_claims.contains_key(&log.log));
                 if let Some(&[tentative, accepted]) = false_claims.get(&log.log) {
-                    let succession = round.consensus.find_succession(log.log, round.replica)?;
+                    let succession = context.consensus.find_succession(log.log, context.replica)?;
                     log.claims = VotePhase::ALL.map(|phase| tentative.filter(|_| succession.uses_phase(phase)));
                     log.claims[VotePhase::Accepted as usize] = accepted;
                 }
             }
         }
-        Some(Statement::sign(round.replica.get_directory(), &round.identity.secret_key, &draft))
+        Some(Statement::sign(context.replica.get_directory(), &context.identity.secret_key, &draft))
     }
 }

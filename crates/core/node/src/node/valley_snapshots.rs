@@ -7,6 +7,7 @@ use cowbridge_sync::{
 };
 
 use crate::replica::{Installation, SnapshotStep};
+use crate::store::HaltCause;
 use crate::{Node, NodeError};
 
 impl Node {
@@ -58,10 +59,12 @@ impl Node {
             }
             Installation::Log { id, final_length, has_new_start } => {
                 if Some(id) == self.replica.get_own_log() && final_length > self.store.get_own_length() {
-                    self.evidence.halt_signing("a snapshot", &mut self.store);
+                    let cause =
+                        HaltCause::Snapshot { log: id, final_length, guarded_length: self.store.get_own_length() };
+                    self.evidence.halt_signing(cause, &mut self.store);
                 }
                 if has_new_start {
-                    self.begin_round().continue_restarted_log(id);
+                    self.begin_consensus().continue_restarted_log(id);
                 }
             }
         }

@@ -11,7 +11,7 @@
 use cowbridge_protocol::ChargerId;
 use cowbridge_storage::StorageError;
 
-use super::journal::{JOURNAL_FILE, Journal, name_journal};
+use super::journal::{JOURNAL_FILE, StoreJournal, name_journal};
 use super::snapshot::{LOGS_PER_FRAME, SNAPSHOT_FILE, STAGED_SNAPSHOT_FILE, SnapshotCodec};
 use super::{Convictions, Store};
 use crate::replica::{AccountEvictor, ArchiveCleaner, Archiver};
@@ -237,7 +237,7 @@ impl Compactor<'_> {
         disk.replace(JOURNAL_FILE, &suffix).map_err(name_journal)?;
         // A change since the last commit may be missing from this snapshot.
         let is_snapshot_due = self.store.journal.is_snapshot_due;
-        self.store.journal = Journal::new(snapshot_bytes, Some(snapshot.codec.version), journal_bytes);
+        self.store.journal = StoreJournal::new(snapshot_bytes, Some(snapshot.codec.version), journal_bytes);
         self.store.journal.is_snapshot_due = is_snapshot_due;
         Ok(self.store.delete_obsolete_files(self.replica)?)
     }

@@ -22,7 +22,7 @@ pub const JOURNAL_FILE: &str = "journal";
 pub const WRITE_ONLY_FILES: [&str; 3] = [SNAPSHOT_FILE, JOURNAL_FILE, STAGED_SNAPSHOT_FILE];
 
 #[derive(Default)]
-pub(super) struct Journal {
+pub(super) struct StoreJournal {
     /// What has arrived since the last journal write.
     pub records: Vec<Arc<Record>>,
     pub segments: SegmentWriter,
@@ -43,7 +43,7 @@ pub(super) struct Journal {
     has_invalid_suffix: bool,
 }
 
-impl Journal {
+impl StoreJournal {
     pub fn new(snapshot_bytes: u64, snapshot_version: Option<u16>, journal_bytes: u64) -> Self {
         Self { snapshot_bytes, snapshot_version, journal_bytes, ..Self::default() }
     }
@@ -155,12 +155,12 @@ impl Store {
             tracing::warn!(offset = snapshot_bytes, "the snapshot is damaged; fetching what it has lost from phones");
         }
         let has_invalid_suffix = journal_bytes < get_size(JOURNAL_FILE)?;
-        self.journal = Journal {
+        self.journal = StoreJournal {
             is_snapshot_due: is_salvaged || is_upgrade,
             reapplied_end: if is_upgrade { RecordNumber::MAX } else { 0 },
             archiving_offset,
             has_invalid_suffix,
-            ..Journal::new(snapshot_bytes, snapshot_version, journal_bytes)
+            ..StoreJournal::new(snapshot_bytes, snapshot_version, journal_bytes)
         };
         Ok(convictions)
     }

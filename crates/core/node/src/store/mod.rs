@@ -31,8 +31,9 @@ pub use self::disk_budget::DEFAULT_DISK_BUDGET_BYTES;
 use self::disk_budget::DiskBudget;
 use self::guard_files::{BlockGuard, GuardFile, OwnGuard};
 pub use self::guard_files::{load_identity, provision_identity};
-use self::journal::Journal;
+use self::journal::StoreJournal;
 pub use self::journal::{JOURNAL_FILE, WRITE_ONLY_FILES};
+pub(crate) use self::own_guard::HaltCause;
 use self::revocation_guard::Revocations;
 pub use self::snapshot::SNAPSHOT_FILE;
 pub(crate) use self::successor_guard::LogChange;
@@ -79,7 +80,7 @@ pub(crate) struct Store {
     is_vote_guard_dirty: bool,
     /// `None` at the office.
     revocations: Option<Revocations>,
-    journal: Journal,
+    journal: StoreJournal,
     detached_segments: DetachedSegments,
     disk_budget: DiskBudget,
     is_compaction_deferred: bool,
@@ -107,7 +108,7 @@ impl Store {
             is_vote_guard_dirty: false,
             secure_disk,
             revocations: None,
-            journal: Journal::default(),
+            journal: StoreJournal::default(),
             detached_segments: DetachedSegments::default(),
             disk_budget: DiskBudget::default(),
             is_compaction_deferred: false,

@@ -8,6 +8,23 @@ use crate::{NodeError, Replica};
 /// The guard keeps the entries that are not yet final, up to this size.
 pub(super) const MAX_GUARDED_BLOCK_BYTES: usize = 8 * 1_024;
 
+/// A signature under the charger's key that its guard does not account for.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum HaltCause {
+    #[error("log={log} with held_length={held_length} has another hash at guarded_length={guarded_length}")]
+    OtherHistory { log: ChargerId, held_length: u32, guarded_length: u32 },
+    #[error("a statement has counter={counter} above guarded_counter={guarded_counter}")]
+    Statement { counter: u32, guarded_counter: u32 },
+    #[error("a segment of log={log} ends at length={length} above guarded_length={guarded_length}")]
+    Segment { log: ChargerId, length: u32, guarded_length: u32 },
+    #[error("a snapshot of log={log} has final_length={final_length} above guarded_length={guarded_length}")]
+    Snapshot { log: ChargerId, final_length: u32, guarded_length: u32 },
+    #[error("the successor log={log} has held_length={held_length} before the charger has begun it")]
+    SuccessorLog { log: ChargerId, held_length: u32 },
+    #[error("log={log} with held_length={held_length} is convicted of conflicting or invalid data")]
+    Conviction { log: ChargerId, held_length: u32 },
+}
+
 impl Store {
     pub fn get_own_length(&self) -> u32 {
         self.own_guard.head.map_or(0, |head| head.length)
@@ -104,9 +121,9 @@ impl Store {
     }
 
     /// Stops signing for good: some other machine holds this key, and one more signature could conflict with its own.
-    pub fn halt_signing(&mut self, cause: &str) {
+    pub fn halt_signing(&mut self, cause: HaltCause) {
         if !self.own_guard.is_halted {
-            tracing::error!(cause, "found this charger's signature beyond or against its guard; it signs nothing more");
+            tracing::error!(%cause, "found this charger's signature beyond or against its guard; it signs nothing more");
             (self.own_guard.is_halted, self.is_own_guard_dirty) = (true, true);
         }
     }

@@ -28,7 +28,7 @@ pub struct LogClaims {
     /// See [`Statement::has_sealed`].
     pub is_sealed: bool,
     /// The log stays outside the digests. It must, if its vote and its echo lie on different branches.
-    pub is_single: bool,
+    pub is_explicit: bool,
 }
 
 impl LogClaims {
@@ -67,14 +67,14 @@ fn find_claimed_phases(logs: &[LogClaims]) -> VotePhases {
     phases.fold(VotePhases::REQUIRED, VotePhases::with_phase)
 }
 
-/// Returns whether there are votes outside the singles, and an echo leads each by at most `max_lead` entries.
+/// Returns whether there are votes outside the explicit claims, and an echo leads each by at most `max_lead` entries.
 fn can_imply_votes(logs: &[LogClaims], max_lead: u32) -> bool {
-    let mut votes = logs.iter().filter(|log| !log.is_single && log.get_claim(VotePhase::Voted).is_some()).peekable();
+    let mut votes = logs.iter().filter(|log| !log.is_explicit && log.get_claim(VotePhase::Voted).is_some()).peekable();
     let find_lead = |log: &LogClaims| log.get_length(VotePhase::Echoed).checked_sub(log.get_length(VotePhase::Voted));
     votes.peek().is_some() && votes.all(|log| find_lead(log).is_some_and(|lead| lead <= max_lead))
 }
 
-/// Appends one section. `get_digest` is called for each phase that has claims outside the singles. Only the
+/// Appends one section. `get_digest` is called for each phase that has claims outside the explicit claims. Only the
 /// conversion of version 1 statements clears `is_version_3`.
 pub(super) fn write_section(
     output: &mut Vec<u8>,
@@ -98,14 +98,14 @@ pub(super) fn write_section(
     }
     let build_mask =
         |is_set: fn(&LogClaims) -> bool| logs.iter().rfold(0, |mask, log| mask << 1 | u64::from(is_set(log)));
-    let (stopped, single) = (build_mask(|log| log.is_stopped), build_mask(|log| log.is_single));
-    Masks { stopped, single, sealed: build_mask(|log| log.is_sealed) }.write(output, is_version_3);
-    for log in logs.iter().filter(|log| log.is_single) {
+    let (stopped, explicit) = (build_mask(|log| log.is_stopped), build_mask(|log| log.is_explicit));
+    Masks { stopped, explicit, sealed: build_mask(|log| log.is_sealed) }.write(output, is_version_3);
+    for log in logs.iter().filter(|log| log.is_explicit) {
         VotePhase::ALL.iter().filter_map(|&phase| log.get_claim(phase)).for_each(|claim| output.extend(claim.hash));
     }
     for phase in VotePhase::ALL.into_iter().filter(|&phase| phases.find_binding_phase(phase) == phase) {
         let mut hashes = Vec::with_capacity(logs.len());
-        hashes.extend(logs.iter().filter(|log| !log.is_single).filter_map(|log| Some(log.get_claim(phase)?.hash)));
+        hashes.extend(logs.iter().filter(|log| !log.is_explicit).filter_map(|log| Some(log.get_claim(phase)?.hash)));
         if !hashes.is_empty() {
             output.extend(get_digest(phase, &hashes));
         }

@@ -403,7 +403,7 @@ impl<'a> StatementEncoder<'a> {
         if masks != Masks::default() {
             masks.write(bytes, is_version_3);
         }
-        for claim in section.list_singles().iter().flat_map(|single| single.claims.iter().flatten()) {
+        for claim in section.list_explicit_claims().iter().flat_map(|explicit| explicit.claims.iter().flatten()) {
             let index = sent.hashes.find_index(|&hash| *hash == claim.hash);
             sent.hashes.write_reference(bits, index);
             if index.is_none() {

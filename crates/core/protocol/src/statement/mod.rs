@@ -123,7 +123,7 @@ pub struct Statement {
     sections: Box<[SectionLayout]>,
     /// Those of all sections, in their order. No log occurs twice.
     logs: Box<[ChargerId]>,
-    singles: Box<[ExplicitClaim]>,
+    explicit_claims: Box<[ExplicitClaim]>,
 }
 
 #[derive(Serialize)]
@@ -168,8 +168,9 @@ impl Statement {
         let (is_version_3, scope) = (preamble.is_version_3(), Scope::BOTH[usize::from(preamble.flags & 1)]);
         let Preamble { signer, counter, salt, extensions, section_count, .. } = preamble;
         let preamble_length = bytes.len() - reader.get_rest().len();
-        let (mut logs, mut singles) = (Vec::new(), Vec::new());
-        let read_section = |_| SectionLayout::read(&mut reader, bytes.len(), is_version_3, &mut logs, &mut singles);
+        let (mut logs, mut explicit_claims) = (Vec::new(), Vec::new());
+        let read_section =
+            |_| SectionLayout::read(&mut reader, bytes.len(), is_version_3, &mut logs, &mut explicit_claims);
         let sections: Box<[_]> = (0..section_count).map(read_section).collect::<Result<_, _>>()?;
         let signature = Signature::from_bytes(reader.read_array()?);
         reader.finish()?;
@@ -196,7 +197,7 @@ impl Statement {
             preamble_length,
             sections,
             logs: logs.into(),
-            singles: singles.into(),
+            explicit_claims: explicit_claims.into(),
         })
     }
 
@@ -271,19 +272,19 @@ impl Statement {
         self.find_section(log).is_some_and(|(section, index)| section.get_masks().sealed >> index & 1 == 1)
     }
 
-    pub fn list_singles(&self) -> &[ExplicitClaim] {
-        &self.singles
+    pub fn list_explicit_claims(&self) -> &[ExplicitClaim] {
+        &self.explicit_claims
     }
 
-    pub fn find_single(&self, log: ChargerId) -> Option<&ExplicitClaim> {
-        self.singles.iter().find(|single| single.log == log)
+    pub fn find_explicit_claim(&self, log: ChargerId) -> Option<&ExplicitClaim> {
+        self.explicit_claims.iter().find(|explicit| explicit.log == log)
     }
 
     /// Returns the signer's claim on `log`. A log that is not listed singly needs the `opening` of its section's
     /// digest.
     pub fn open_claim(&self, log: ChargerId, phase: VotePhase, opening: &[Hash]) -> Option<Claim> {
-        if let Some(single) = self.find_single(log) {
-            return single.claims[phase as usize];
+        if let Some(explicit) = self.find_explicit_claim(log) {
+            return explicit.claims[phase as usize];
         }
         let (section, _) = self.find_section(log)?;
         let ((_, length), &hash) = section.list_digested(phase).zip(opening).find(|((other, _), _)| *other == log)?;

@@ -26,7 +26,7 @@ impl VotePhases {
     /// Those of every section.
     pub const REQUIRED: Self = Self(1 << VotePhase::Echoed as u8 | 1 << VotePhase::Accepted as u8);
     pub const OPTIONAL_COUNT: u32 = 3;
-    /// The votes outside the singles are prefixes of the echoes, so they need no digest of their own.
+    /// The votes outside the explicit claims are prefixes of the echoes, so they need no digest of their own.
     const IMPLIED_VOTES: u8 = 1 << VotePhase::COUNT;
 
     /// `flags` has a bit for votes, one for ratifications, and one for implied votes.
@@ -83,21 +83,21 @@ impl VotePhases {
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub(super) struct Masks {
     pub stopped: u64,
-    pub single: u64,
+    pub explicit: u64,
     /// 0 before version 3.
     pub sealed: u64,
 }
 
 impl Masks {
-    pub fn is_single(self, index: usize) -> bool {
-        self.single >> index & 1 == 1
+    pub fn is_explicit(self, index: usize) -> bool {
+        self.explicit >> index & 1 == 1
     }
 
     pub fn write(self, output: &mut Vec<u8>, is_version_3: bool) {
         if self == Self::default() {
             return output.extend_from_slice(&[0; 3][..2 + usize::from(is_version_3)]);
         }
-        append_encoding(output, &(self.stopped, self.single));
+        append_encoding(output, &(self.stopped, self.explicit));
         if is_version_3 {
             append_encoding(output, &self.sealed);
         }
@@ -110,10 +110,10 @@ impl Masks {
             let mask_bytes = old_length - reader.get_rest().len();
             require_range(mask_bytes == (mask | 1).ilog2() as usize / 7 + 1, "mask_bytes", mask_bytes).map(|()| mask)
         };
-        Ok(Self { stopped: read_mask()?, single: read_mask()?, sealed: if is_version_3 { read_mask()? } else { 0 } })
+        Ok(Self { stopped: read_mask()?, explicit: read_mask()?, sealed: if is_version_3 { read_mask()? } else { 0 } })
     }
 
-    /// Returns the number of hashes of singles, and the phases with a digest, that follow `frontiers`.
+    /// Returns the number of hashes of explicit claims, and the phases with a digest, that follow `frontiers`.
     #[inline]
     pub fn count_commitments(
         self,
@@ -127,9 +127,9 @@ impl Masks {
             let is_claim = |&index: &usize| {
                 select_length(phase, u32::from_le_bytes(frontiers[index]), u32::from_le_bytes(frontier[index])) > 0
             };
-            hash_count += list_indexes(self.single).take_while(|&index| index < log_count).filter(is_claim).count();
+            hash_count += list_indexes(self.explicit).take_while(|&index| index < log_count).filter(is_claim).count();
             has_digests[phase as usize] = phases.find_binding_phase(phase) == phase
-                && (0..log_count).any(|index| is_claim(&index) && !self.is_single(index));
+                && (0..log_count).any(|index| is_claim(&index) && !self.is_explicit(index));
         }
         (hash_count, has_digests)
     }
@@ -144,7 +144,7 @@ pub(super) struct SectionLayout {
     frontiers_offset: u32,
     phases: VotePhases,
     logs: Range<u32>,
-    singles: Range<u32>,
+    explicit_claims: Range<u32>,
     masks: Masks,
     /// Indexed by phase. `None` if it would cover no claim.
     digests: [Option<Digest>; VotePhase::COUNT],
@@ -194,16 +194,16 @@ pub(super) fn compute_digest(salt: &[u8; 16], section_index: usize, phase: VoteP
 }
 
 impl SectionLayout {
-    /// Reads a section of a statement of `byte_count` bytes, and appends to that statement's `logs` and `singles`.
+    /// Reads a section of a statement of `byte_count` bytes, and appends to that statement's `logs` and `explicit_claims`.
     pub fn read(
         reader: &mut Reader,
         byte_count: usize,
         is_version_3: bool,
         logs: &mut Vec<ChargerId>,
-        singles: &mut Vec<ExplicitClaim>,
+        explicit_claims: &mut Vec<ExplicitClaim>,
     ) -> Result<Self, DecodeError> {
-        let (first_log, first_single, header_length) =
-            (logs.len(), singles.len(), u32::from(u16::from_le_bytes(reader.read_array()?)));
+        let (first_log, first_explicit_claim, header_length) =
+            (logs.len(), explicit_claims.len(), u32::from(u16::from_le_bytes(reader.read_array()?)));
         let mut header = Reader::new(reader.read_bytes(header_length as usize)?);
         let header_end = (byte_count - reader.get_rest().len()) as u32;
         read_logs(&mut header, logs)?;
@@ -219,16 +219,16 @@ impl SectionLayout {
             require_range((*accepted..=MAX_LENGTH).contains(&backed), "backed_length", backed)?;
         }
         let masks = Masks::read(reader, is_version_3)?;
-        let union = masks.single | masks.stopped | masks.sealed;
+        let union = masks.explicit | masks.stopped | masks.sealed;
         require_range(union.unbounded_shr(log_count as u32) == 0, "log_mask", union)?;
         let [voted, binding] = [VotePhase::Voted, phases.find_binding_phase(VotePhase::Voted)]
             .map(|phase| get_frontier(phases.find_frontier_index(phase)));
         let mut implied_lead = 0;
-        for index in (0..log_count).filter(|&index| !masks.is_single(index) && voted[index] > accepted[index]) {
+        for index in (0..log_count).filter(|&index| !masks.is_explicit(index) && voted[index] > accepted[index]) {
             require_range(voted[index] <= binding[index], "implied_vote_length", voted[index])?;
             implied_lead = implied_lead.max(binding[index] - voted[index]);
         }
-        for index in (0..log_count).filter(|&index| masks.is_single(index)) {
+        for index in (0..log_count).filter(|&index| masks.is_explicit(index)) {
             let mut claims = [None; VotePhase::COUNT];
             for phase in VotePhase::ALL {
                 let length =
@@ -237,7 +237,7 @@ impl SectionLayout {
                     claims[phase as usize] = Some(Claim { length, hash: reader.read_array()? });
                 }
             }
-            singles.push(ExplicitClaim { log: logs[first_log + index], claims });
+            explicit_claims.push(ExplicitClaim { log: logs[first_log + index], claims });
         }
         let saved_bytes = (size_of_val(words) - estimate_length_bytes(accepted, tentative_frontiers)) as u16;
         let mut digests = [None; VotePhase::COUNT];
@@ -250,7 +250,7 @@ impl SectionLayout {
             frontiers_offset,
             phases,
             logs: first_log as u32..logs.len() as u32,
-            singles: first_single as u32..singles.len() as u32,
+            explicit_claims: first_explicit_claim as u32..explicit_claims.len() as u32,
             masks,
             digests,
             saved_bytes,
@@ -276,8 +276,8 @@ impl<'a> Section<'a> {
         slice(&self.statement.logs, &self.layout.logs).iter().copied()
     }
 
-    pub fn list_singles(self) -> &'a [ExplicitClaim] {
-        slice(&self.statement.singles, &self.layout.singles)
+    pub fn list_explicit_claims(self) -> &'a [ExplicitClaim] {
+        slice(&self.statement.explicit_claims, &self.layout.explicit_claims)
     }
 
     /// Equal bytes mean equal sets, so a receiver decodes a set only when it changes.
@@ -289,7 +289,7 @@ impl<'a> Section<'a> {
         read_quorum_set(&mut Reader::new(self.get_quorum_set_bytes()))
     }
 
-    /// Returns each log with its claimed length, which is 0 for no claim. Singles are included.
+    /// Returns each log with its claimed length, which is 0 for no claim. Explicit claims are included.
     #[inline]
     pub fn list_lengths(self, phase: VotePhase) -> impl Iterator<Item = (ChargerId, u32)> + 'a {
         let [accepted, backed] = [VotePhase::Accepted, phase]
@@ -305,12 +305,12 @@ impl<'a> Section<'a> {
         self.layout.phases.find_binding_phase(phase)
     }
 
-    /// Returns the claims of `phase` that are not singles.
+    /// Returns the claims of `phase` that are not explicit.
     #[inline]
     pub fn list_digested(self, phase: VotePhase) -> impl Iterator<Item = (ChargerId, u32)> + 'a {
         let claims = self.list_lengths(phase).enumerate();
         claims
-            .filter(move |(index, (_, length))| *length > 0 && !self.layout.masks.is_single(*index))
+            .filter(move |(index, (_, length))| *length > 0 && !self.layout.masks.is_explicit(*index))
             .map(|item| item.1)
     }
 
@@ -324,7 +324,7 @@ impl<'a> Section<'a> {
     /// that may have echoed a conflicting entry has stopped the log, or lists it singly.
     #[inline]
     pub fn list_implied_echoes(self) -> impl Iterator<Item = (ChargerId, u32)> + 'a {
-        let excluded_mask = self.layout.masks.stopped | self.layout.masks.single;
+        let excluded_mask = self.layout.masks.stopped | self.layout.masks.explicit;
         let accepts = self.list_lengths(VotePhase::Accepted).enumerate();
         accepts.filter(move |(index, _)| excluded_mask >> index & 1 == 0).map(|item| item.1)
     }

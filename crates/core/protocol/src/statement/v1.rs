@@ -31,11 +31,11 @@ pub(super) fn translate(bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
         let claims = lengths.map(|length| (length > 0).then_some(Claim { length, hash: [0; 32] }));
         logs.push(LogClaims { log, claims, ..LogClaims::default() });
     }
-    for _ in 0..reader.read_bounded("single_count", logs.len())? {
+    for _ in 0..reader.read_bounded("explicit_claim_count", logs.len())? {
         let field = reader.read_varint()?;
         let index = field as usize >> 1;
-        require_range(logs.get(index).is_some_and(|log| !log.is_single), "single_log", index)?;
-        (logs[index].is_single, logs[index].is_stopped) = (true, field & 1 == 1);
+        require_range(logs.get(index).is_some_and(|log| !log.is_explicit), "explicit_claim_log", index)?;
+        (logs[index].is_explicit, logs[index].is_stopped) = (true, field & 1 == 1);
         for claim in logs[index].claims.iter_mut().flatten() {
             claim.hash = reader.read_array()?;
         }

@@ -4,13 +4,13 @@
 //! that one instruction compares 16 or 32 of them. A unit is an hour, or more where the traffic is sparse.
 
 use cowbridge_fba::NodeIndex;
+use cowbridge_scenario::HOUR_S;
 use rayon::prelude::*;
 
 use crate::PlugIn;
 use crate::limit::flood::{LANE_COUNT, NEVER, Steps, Trace};
 use crate::traffic::PeriodicTraffic;
 
-const HOUR_S: i64 = 3_600;
 /// The tables have one row per candidate and departure slot.
 const SLOT_UNITS: usize = 2;
 /// The unit doubles until the median delay between two chargers is at most this, so that two of them fit a `u8`.

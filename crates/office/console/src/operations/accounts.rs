@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use cowbridge_office_service::AccountChange;
-use cowbridge_office_service::accounts::{Block, CloseAccount, Closure, Collect, ReplacePhone};
+use cowbridge_office_service::accounts::{AccountClosure, Block, CloseAccount, Collect, ReplacePhone};
 use cowbridge_office_service::inspection::InspectMember;
 use cowbridge_office_service::money::RefundAccount;
 use cowbridge_office_service::phones::FindSharedAccount;
@@ -132,7 +132,7 @@ fn close_account(view: &View) -> anyhow::Result<Outcome> {
     let activity = view.query(InspectMember { member: member.clone() })?;
     let final_wh = view.query(GetStatement { member: member.clone(), period: None })?.closing.credit_wh;
     let pending_wh = final_wh - activity.statement.closing.credit_wh;
-    let Closure { change, refund_minor } = view.submit(CloseAccount { member, waiting_days })?;
+    let AccountClosure { change, refund_minor } = view.submit(CloseAccount { member, waiting_days })?;
     let body = html! {
         @if let Some(change) = change {
             (render_facts! { "Credit left" => format_kwh(change.credit_wh), "To be refunded" => view.format_money(refund_minor) })

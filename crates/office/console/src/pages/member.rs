@@ -9,7 +9,7 @@ use cowbridge_office_service::lookup::{GetPaymentInstructions, ListOpenItems};
 use cowbridge_office_service::phones::FindSharedAccount;
 use cowbridge_office_service::reports::GetPayer;
 use cowbridge_treasury::banking::AccountHolder;
-use cowbridge_treasury::{MemberRow, Paged, PaymentRow, RefundRow, SessionRow, Statement};
+use cowbridge_treasury::{MemberRow, MemberStatement, Paged, PaymentRow, RefundRow, SessionRow};
 use maud::{Markup, html};
 
 use super::bank::render_transactions;
@@ -86,7 +86,7 @@ pub fn render_member(view: &View) -> anyhow::Result<Page> {
     Ok(Page::new(title, body).with_actions(render_actions(view, &history.final_statement)).with_parent("/members"))
 }
 
-fn render_actions(view: &View, Statement { member, closing, .. }: &Statement) -> Markup {
+fn render_actions(view: &View, MemberStatement { member, closing, .. }: &MemberStatement) -> Markup {
     let (has_phone, is_blocked, is_open) = (member.has_phone(), member.block_time.is_some(), !member.is_closed);
     // Each of several phones has its own buttons.
     let is_shared = member.phone_count > 0;
@@ -257,7 +257,7 @@ fn describe_next_step(member: &MemberRow) -> &'static str {
     }
 }
 
-fn render_payments(view: &View, statement: &Statement, held_references: &[String]) -> Markup {
+fn render_payments(view: &View, statement: &MemberStatement, held_references: &[String]) -> Markup {
     let describe_payment = |payment: &&PaymentRow| {
         let text = format_payment_state(payment);
         let state = match payment.state.as_str() {

@@ -74,7 +74,7 @@ impl Chargers {
         let (roster, time) = (network.directory.clone(), get_unix_time());
         let mut replica =
             Office::open(network, build_quorum_set(), Disks { data: Box::new(data), secure: Box::new(secure) }, time)?;
-        replica.get_node_mut().commit(time)?;
+        replica.commit_ledger(time)?;
         let charger_count = replica.list_active_chargers().count() as u32;
         let member_count = replica.get_registry()?.list_members().len() as u32;
         let ledger = Mutex::new(Ledger { replica, next_session: Instant::now(), statement_time: time - DAY_S });

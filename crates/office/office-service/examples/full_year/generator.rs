@@ -7,7 +7,7 @@ use std::fs;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use cowbridge_node::{Disks, Node, provision_identity};
+use cowbridge_node::{Disks, provision_identity};
 use cowbridge_office::{Office, create_genesis};
 use cowbridge_office_service::{Bookkeeper, OfficeDirectory, TopUps};
 use cowbridge_protocol::{
@@ -185,7 +185,7 @@ pub fn generate_office(directory: &OfficeDirectory, arguments: &Arguments) -> Re
             })?;
         }
         let days = first_day..end_day;
-        finalize_days(books.office.get_node_mut(), &mut logs, days.clone(), time)?;
+        finalize_days(&mut books.office, &mut logs, days.clone(), time)?;
         if end_day < day_count || !generate_only {
             measure_step(&format!("booking days {days:?}"), || {
                 books.run_transaction(false, time, |books| books.refresh(time))
@@ -231,7 +231,8 @@ fn pay_round(books: &mut Bookkeeper, keys: &[PublicKey], logs: &mut [Log], round
     })
 }
 
-fn finalize_days(node: &mut Node, logs: &mut [Log], days: Range<u32>, time: i64) -> Result<()> {
+fn finalize_days(office: &mut Office, logs: &mut [Log], days: Range<u32>, time: i64) -> Result<()> {
+    let node = office.get_node();
     let (roster, ledger_key) = (node.get_replica().get_directory().clone(), node.get_identity().ledger_key.clone());
     let append_days = |(index, log): (usize, &mut Log)| {
         log.append_days(&roster, &ledger_key, ChargerId::from_index(index), days.clone())
@@ -241,12 +242,14 @@ fn finalize_days(node: &mut Node, logs: &mut [Log], days: Range<u32>, time: i64)
         |log: &Log| log.tip.as_ref().map(|tip| Claim { length: tip.get_end(), hash: tip.get_head().value.hash });
     let claims = Vec::from_iter(logs.iter().map(get_claim));
     measure_step(&format!("checking and finalizing days {days:?}"), || {
+        let node = office.get_node_mut();
         accept_claims(node, &claims, time)?;
         for bytes in messages {
             ensure!(node.receive_segments(&bytes)? == 0, "the office rejects a segment");
         }
-        Ok(node.commit(time)?)
+        Ok(office.commit_ledger(time)?)
     })?;
+    let node = office.get_node();
     let is_final = ChargerId::enumerate(&claims)
         .all(|(log, claim)| claim.map_or(0, |claim| claim.length) == node.get_replica().get_final_length(log));
     ensure!(is_final, "not every entry is final: {:?}", node.get_log_status(ChargerId(0)));

@@ -31,7 +31,7 @@ use cowbridge_runtime::installation::InstallationFile;
 use cowbridge_runtime::{Endpoint, FileFormat, GenesisFile, PortableFile, RequestFile, RosterFile};
 use cowbridge_storage::{FileDisk, MemoryDisk};
 use cowbridge_sync::DEFAULT_WINDOW_BYTES;
-use cowbridge_treasury::{Account, CdrOperator, Currency, ImportSummary, Reconciliation, Statement};
+use cowbridge_treasury::{Account, CdrOperator, Currency, ImportSummary, MemberStatement, Reconciliation};
 use tempfile::TempDir;
 
 pub const CHARGER_COUNT: usize = 6;
@@ -365,7 +365,7 @@ impl Cooperative {
         accounts.map(|account| books.accounts[account as usize].closing_minor)
     }
 
-    pub fn get_statement(&self, member: usize, period: Option<u32>) -> Statement {
+    pub fn get_statement(&self, member: usize, period: Option<u32>) -> MemberStatement {
         self.call(GetStatement { member: format!("M{member}"), period })
     }
 

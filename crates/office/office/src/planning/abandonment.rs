@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_fba::{PlanId, QuorumSet};
-use cowbridge_node::PlanStatus;
 use cowbridge_protocol::{Abandonment, ChargerId, LedgerFormat, PublicRecord, SuccessorLog, ValidatorPlan};
 use cowbridge_slices::{ValleySets, plan_nearby};
 
@@ -12,8 +11,8 @@ use super::needed_sets::remove_refusing_validators;
 use super::status::Service;
 use super::{is_refusing, list_valley_chargers};
 use crate::{
-    AllowanceIssuer, BlockedLogs, ChargerLifecycle, Destinations, IndexReservations, NeededSets, Office, OfficeError,
-    PendingLogs, PlanPublisher, RecordStatus, ValidatorPlanner, ValidatorSets, ValidatorStatuses,
+    AllowanceIssuer, BlockedLogs, ChargerLifecycle, Destinations, IndexReservations, MonitoredPlan, NeededSets, Office,
+    OfficeError, PendingLogs, PlanPublisher, RecordStatus, ValidatorPlanner, ValidatorSets, ValidatorStatuses,
 };
 
 /// What [`LogAbandoner::sign_abandonment`] will sign.
@@ -35,7 +34,7 @@ struct LostSets<'a> {
 }
 
 impl<'a> LostSets<'a> {
-    fn new(office: &'a Office, statuses: &'a ValidatorStatuses<'a>, valley: &'a PlanStatus) -> Self {
+    fn new(office: &'a Office, statuses: &'a ValidatorStatuses<'a>, valley: &'a MonitoredPlan) -> Self {
         Self { office, statuses, needs: NeededSets::new(office, statuses, valley) }
     }
 
@@ -77,7 +76,7 @@ impl<'a> LogAbandoner<'a> {
     /// Lists the logs whose entries cannot become final, or whose credit cannot be replaced, for lack of validators.
     pub fn list_blocked_logs(&mut self, time: i64) -> Result<BTreeSet<ChargerId>, OfficeError> {
         self.office.catch_up_books()?;
-        let (office, valleys) = (&*self.office, Vec::from_iter(self.office.node.list_plan_statuses()));
+        let (office, valleys) = (&*self.office, Vec::from_iter(self.office.list_plan_statuses()));
         let statuses = ValidatorStatuses::new(office, &valleys);
         let mut logs = BTreeSet::from_iter(BlockedLogs::new(office).list_blocked_logs(time).iter().map(|it| it.log));
         for valley in &valleys {
@@ -121,7 +120,7 @@ impl<'a> LogAbandoner<'a> {
     }
 
     fn draft_plans(&mut self, mut valleys: BTreeSet<String>, time: i64) -> Result<Vec<ValidatorPlan>, OfficeError> {
-        let plan_statuses = Vec::from_iter(self.office.node.list_plan_statuses());
+        let plan_statuses = Vec::from_iter(self.office.list_plan_statuses());
         let statuses = ValidatorStatuses::new(self.office, &plan_statuses);
         for status in &plan_statuses {
             let lost_sets = LostSets::new(self.office, &statuses, status);
@@ -137,7 +136,7 @@ impl<'a> LogAbandoner<'a> {
             let plan = plan_nearby(&roster.build_traffic(&[]), valley_tolerance, &ValleySets::new()).plan;
             let mut sets = roster.extract_sets(&plan);
             sets.retain(|valley, _| valleys.contains(*valley));
-            let consents = self.office.node.get_plan_consents();
+            let consents = self.office.monitor.get_plan_consents();
             let refusing = sets
                 .values()
                 .flat_map(|set| set.collect_nodes().into_iter().filter(move |&id| is_refusing(consents, id, set)));
@@ -173,7 +172,7 @@ impl<'a> LogAbandoner<'a> {
         self.office.sign_batch(|office| {
             PlanPublisher::new(office).publish_plans(draft.plans, time)?;
             let plans =
-                BTreeMap::from_iter(office.node.list_plan_statuses().map(|status| (status.valley, status.plan)));
+                BTreeMap::from_iter(office.list_plan_statuses().map(|status| (status.valley.clone(), status.plan)));
             for (log, is_continued) in draft.logs {
                 // Under an open plan of its own, the old log could spend the credit that its successor gets.
                 let replica = office.node.get_replica();

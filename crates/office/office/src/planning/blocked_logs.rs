@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 
 use cowbridge_fba::QuorumSet;
-use cowbridge_node::PlanStatus;
 use cowbridge_protocol::ChargerId;
 
 use super::status::{Disqualification, Presence, Service, Signatures};
 use super::{PendingLogs, is_refusing};
-use crate::{Office, ValidatorStatuses};
+use crate::{MonitoredPlan, Office, ValidatorStatuses};
 
 #[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum BlockCause {
@@ -42,7 +41,7 @@ impl<'a> BlockedLogs<'a> {
     /// become final although the office hears from them, unless a closed road explains that.
     pub fn list_blocked_logs(self, time: i64) -> Vec<BlockedLog> {
         let (node, replica) = (&self.office.node, self.office.node.get_replica());
-        let valleys = Vec::from_iter(node.list_plan_statuses());
+        let valleys = Vec::from_iter(self.office.list_plan_statuses());
         let (statuses, mut logs) = (ValidatorStatuses::new(self.office, &valleys), Vec::new());
         for valley in valleys.iter().filter(|it| !PendingLogs::new(self.office).is_awaiting_first_plan(it)) {
             for log in super::list_valley_chargers(self.office, &valley.valley) {
@@ -52,9 +51,11 @@ impl<'a> BlockedLogs<'a> {
                 let planned_set =
                     replica.get_directory().get_plans().find_plan(plan_id).map(|it| it.build_quorum_set());
                 let is_stalled = status.signatures == Signatures::Current
-                    && node
-                        .find_pending_arrival_time(log)
-                        .is_some_and(|it| time - it > node.get_timeouts(log).get_settling_s());
+                    && self
+                        .office
+                        .monitor
+                        .find_arrival_time(log, replica)
+                        .is_some_and(|it| time - it > self.office.get_timeouts(log).get_settling_s());
                 let sets = (plan.federation.get_own_set(), planned_set.as_ref());
                 logs.extend(
                     self.find_cause(sets, is_stalled, valley, &statuses).map(|cause| BlockedLog { log, cause }),
@@ -69,7 +70,7 @@ impl<'a> BlockedLogs<'a> {
         self,
         (set, planned_set): (&QuorumSet, Option<&QuorumSet>),
         is_stalled: bool,
-        valley: &PlanStatus,
+        valley: &MonitoredPlan,
         statuses: &ValidatorStatuses,
     ) -> Option<BlockCause> {
         let (members, mut failed) = (set.collect_nodes(), BTreeSet::new());
@@ -84,7 +85,7 @@ impl<'a> BlockedLogs<'a> {
                 && matches!(standing.disqualification, Some(Disqualification::Unissued | Disqualification::Outdated))
         };
         let is_refusing =
-            |id| planned_set.is_some_and(|set| is_refusing(self.office.node.get_plan_consents(), id, set));
+            |id| planned_set.is_some_and(|set| is_refusing(self.office.monitor.get_plan_consents(), id, set));
         if let Some(lost) = add_failures(&|id| statuses.get_status(id).is_gone() && !is_temporary(id)) {
             Some(BlockCause::LostValidators(lost))
         } else if let Some(refusing) = add_failures(&is_refusing) {

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 
 use cowbridge_fba::{PlanId, QuorumSet};
-use cowbridge_node::PlanStatus;
 use cowbridge_protocol::{ChargerId, PublicRecord};
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +13,8 @@ use super::status::{Presence, Service, ValidatorStatus};
 use super::{Roads, has_signed, list_valley_chargers};
 use crate::guard::DirectoryId;
 use crate::{
-    ChargerLifecycle, Disqualification, Fleet, NeededSets, Office, OfficeError, PlanPublisher, RecordStatus, Standing,
-    ValidatorPlanner, ValidatorSets, ValidatorStatuses,
+    ChargerLifecycle, Disqualification, Fleet, MonitoredPlan, NeededSets, Office, OfficeError, PlanPublisher,
+    RecordStatus, Standing, ValidatorPlanner, ValidatorSets, ValidatorStatuses,
 };
 
 /// What [`crate::LogStarter::force_start`] has done.
@@ -41,7 +40,7 @@ impl<'a> PendingLogs<'a> {
     pub fn is_unissued(self, charger: ChargerId) -> bool {
         self.office.planning.installation.unissued_chargers.contains(&charger)
             && !self.office.registry.key_issue_times.contains_key(&charger)
-            && !has_signed(&self.office.node, charger)
+            && !has_signed(self.office, charger)
     }
 
     pub fn list_unissued(self) -> impl Iterator<Item = ChargerId> {
@@ -81,7 +80,7 @@ impl<'a> PendingLogs<'a> {
         logs.filter(|&log| self.needs_start(log) && !self.may_start_log(log)).collect()
     }
 
-    /// Returns whether a log in good standing of `valley` has a first plan.
+    /// Returns whether an active log of `valley` has a first plan.
     pub fn has_started_log(self, valley: &str) -> bool {
         list_valley_chargers(self.office, valley)
             .into_iter()
@@ -125,7 +124,7 @@ impl<'a> PendingLogs<'a> {
     /// Returns whether a log that is to start waits for a plan, because the validators of its valley are lost. A
     /// retiring validator that still votes is not: its set could hand every log over, so the rules for closed roads
     /// apply.
-    pub fn needs_other_plan(self, status: &PlanStatus, statuses: &ValidatorStatuses) -> bool {
+    pub fn needs_other_plan(self, status: &MonitoredPlan, statuses: &ValidatorStatuses) -> bool {
         self.has_waiting_log(&status.valley) && {
             let needs = NeededSets::new(self.office, statuses, status);
             !status.quorum_set.is_satisfied_by(&|id| self.is_available(id) || needs.is_in_service(id))
@@ -139,7 +138,7 @@ impl<'a> PendingLogs<'a> {
     }
 
     /// Returns whether the founding set of the valley is annulled or cannot be running, and it has no other.
-    pub fn is_awaiting_first_plan(self, status: &PlanStatus) -> bool {
+    pub fn is_awaiting_first_plan(self, status: &MonitoredPlan) -> bool {
         if status.plan != PlanId::Founding {
             return false;
         }
@@ -212,18 +211,18 @@ impl<'a> LogStarter<'a> {
 
     /// Fails if an enrolment in `valley` would, because its validators are lost. It signs nothing.
     pub fn require_available_validators(&mut self, valley: &str) -> Result<(), OfficeError> {
-        match self.choose_plan_source(valley, self.office.node.get_last_contact_time().unwrap_or_default()) {
+        match self.choose_plan_source(valley, self.office.monitor.get_last_contact_time().unwrap_or_default()) {
             PlanSource::Own(plan) => PendingLogs::new(self.office).require_available_validators(valley, plan),
             PlanSource::Copied(_) => Ok(()),
         }
     }
 
     fn choose_plan_source(&mut self, valley: &str, time: i64) -> PlanSource {
-        let plans = Vec::from_iter(self.office.node.list_plan_statuses());
+        let plans = Vec::from_iter(self.office.list_plan_statuses());
         ValidatorPlanner::new(self.office).update_readmissions(&plans);
         let is_annulled = self.office.node.get_replica().get_directory().get_plans().is_annulled(valley);
         // Owners who wrote their own sets get no others unasked.
-        let is_owners_set = |status: &PlanStatus| {
+        let is_owners_set = |status: &MonitoredPlan| {
             status.plan == PlanId::Founding && !is_annulled && !self.office.planning.installation.has_planned_sets
         };
         let own_status = plans.iter().find(|status| status.valley == valley);
@@ -233,10 +232,10 @@ impl<'a> LogStarter<'a> {
         let statuses = ValidatorStatuses::new(self.office, &plans);
         let candidates = statuses.collect_candidates();
         let count_blockers =
-            |status: &PlanStatus| status.quorum_set.count_blocking_nodes(&|id| !candidates.contains(&id));
+            |status: &MonitoredPlan| status.quorum_set.count_blocking_nodes(&|id| !candidates.contains(&id));
         let (pending_logs, roads) = (PendingLogs::new(self.office), Roads::new(self.office));
         let (closing_roads, issue_time) = (roads.list_closing_roads(time), pending_logs.find_first_issue_time(valley));
-        let has_quorum = |status: &PlanStatus, is_available: &dyn Fn(ChargerId) -> bool| {
+        let has_quorum = |status: &MonitoredPlan, is_available: &dyn Fn(ChargerId) -> bool| {
             // Whatever has destroyed some validators may have destroyed others that nobody has reported yet.
             let is_destroyed = |id| statuses.get_status(id).standing.service == Service::Destroyed;
             let needs_confirmation = status.quorum_set.count_blocking_nodes(&|_| false) / 2
@@ -252,11 +251,11 @@ impl<'a> LogStarter<'a> {
         };
         let is_beyond_road = |id| roads.is_beyond_any(&closing_roads, valley, id);
         // The logs of a valley that waits for its road start like the others there.
-        let is_behind_road = |status: &PlanStatus| {
+        let is_behind_road = |status: &MonitoredPlan| {
             !pending_logs.has_started_log(valley) && !status.quorum_set.is_satisfied_by(&|id| !is_beyond_road(id))
         };
-        let is_blocked = |status: &PlanStatus| !has_quorum(status, &|id| pending_logs.is_available(id));
-        let is_usable = |status: &PlanStatus| {
+        let is_blocked = |status: &MonitoredPlan| !has_quorum(status, &|id| pending_logs.is_available(id));
+        let is_usable = |status: &MonitoredPlan| {
             has_quorum(status, &|id| statuses.get_status(id).standing.is_eligible() && !is_beyond_road(id))
                 && roads
                     .find_accepted_tolerance(&status.valley, time)
@@ -348,7 +347,7 @@ impl<'a> LogStarter<'a> {
     /// lost copy of the office has started a log that waits here. It annuls each founding set that needs such chargers.
     pub fn force_start(&mut self, time: i64) -> Result<ForcedStart, OfficeError> {
         RecordStatus::new(self.office).require_all_records()?;
-        let has_signed = |id| has_signed(&self.office.node, id);
+        let has_signed = |id| has_signed(self.office, id);
         if Fleet::new(self.office).has_outdated_charger() || !self.office.list_active_chargers().any(has_signed) {
             return Err(OfficeError::NoCurrentChargers);
         }

@@ -17,7 +17,6 @@ mod task;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_fba::{PlanConsent, PlanId, QuorumSet};
-use cowbridge_node::PlanStatus;
 use cowbridge_protocol::{
     ChargerId, DriverId, PrivateRecord, RecordNumber, Scope, Statement, ValidatorPlan, ValidatorPolicy,
     ValidatorPolicyChange,
@@ -38,7 +37,7 @@ pub(crate) use self::status::{Disqualification, Presence, Standing, ValidatorSta
 use self::status::{Readmissions, Service, Signatures};
 use self::task::ValleyState;
 pub use self::task::{PlanReason, PlanningTask, Proposal};
-use crate::{Destinations, Office, OfficeError, PlanPublisher, ValidatorSets};
+use crate::{Destinations, MonitoredPlan, Office, OfficeError, PlanPublisher, ValidatorSets};
 
 /// If phones reach the office less often than this, the planner takes them to be offline.
 const MAX_ONLINE_INTERVAL_S: f64 = 60.0 * DAY_S as f64;
@@ -84,12 +83,12 @@ impl Office {
 
     /// Notes that the phone of `driver` has reached the office over the internet. Plans follow how often members do.
     pub fn record_online_member(&mut self, driver: DriverId, time: i64) {
-        self.node.record_online_member(driver, time);
+        self.monitor.record_online_member(driver, time);
     }
 
     fn estimate_online_interval_s(&self, time: i64) -> Option<i64> {
         let member_count = self.registry.members.values().filter(|member| member.key.is_some()).count();
-        let interval_s = (member_count as i64 * DAY_S) as f64 / self.node.count_daily_online_members(time);
+        let interval_s = (member_count as i64 * DAY_S) as f64 / self.monitor.count_daily_online_members(time);
         (1.0..=MAX_ONLINE_INTERVAL_S).contains(&interval_s).then_some(interval_s as i64)
     }
 }
@@ -161,15 +160,15 @@ impl<'a> ValidatorPlanner<'a> {
         [set, &stop_set].iter().any(|set| !set.is_satisfied_by(&|id| !is_absent(id)))
     }
 
-    fn update_readmissions(&mut self, valleys: &[PlanStatus]) {
+    fn update_readmissions(&mut self, valleys: &[MonitoredPlan]) {
         let started = valleys.iter().filter(|valley| !PendingLogs::new(self.office).is_awaiting_first_plan(valley));
         let started = Vec::from_iter(started);
-        self.office.planning.readmissions.update_times(&self.office.node, &started);
+        self.office.planning.readmissions.update_times(&self.office.monitor, &started);
     }
 
     fn build_roster(&self, candidates: BTreeSet<ChargerId>, roads: Vec<RoadConstraint>, time: i64) -> PlannerRoster {
         let mut roster = PlannerRoster::new(self.office.node.get_replica().get_directory(), candidates);
-        (roster.roads, roster.timeouts) = (roads, self.office.node.get_typical_timeouts());
+        (roster.roads, roster.timeouts) = (roads, self.office.monitor.get_typical_timeouts());
         roster.online_interval_s = self.office.estimate_online_interval_s(time);
         roster
     }
@@ -183,12 +182,12 @@ impl<'a> ValidatorPlanner<'a> {
         self.build_roster(statuses.collect_candidates(), self.list_road_constraints(urgent, time), time)
     }
 
-    fn needs_first_plan(&self, valley: &PlanStatus, statuses: &ValidatorStatuses) -> bool {
+    fn needs_first_plan(&self, valley: &MonitoredPlan, statuses: &ValidatorStatuses) -> bool {
         let pending_logs = PendingLogs::new(self.office);
         pending_logs.is_awaiting_first_plan(valley) || pending_logs.needs_other_plan(valley, statuses)
     }
 
-    fn collect_crossed_roads(&self, valley: &PlanStatus, roads: &[Road]) -> BTreeSet<String> {
+    fn collect_crossed_roads(&self, valley: &MonitoredPlan, roads: &[Road]) -> BTreeSet<String> {
         let is_in_force = PendingLogs::new(self.office).has_started_log(&valley.valley)
             && !PendingLogs::new(self.office).is_awaiting_first_plan(valley);
         Roads::new(self.office).collect_crossed_roads(
@@ -202,7 +201,7 @@ impl<'a> ValidatorPlanner<'a> {
     /// road has, unless their set crosses it already.
     fn list_road_constraints<'v>(
         &self,
-        urgent: impl Iterator<Item = &'v PlanStatus>,
+        urgent: impl Iterator<Item = &'v MonitoredPlan>,
         time: i64,
     ) -> Vec<RoadConstraint> {
         let (mut constraints, roads) =
@@ -226,12 +225,12 @@ impl<'a> ValidatorPlanner<'a> {
         let statuses = ValidatorStatuses::new(self.office, &plans);
         let partitions = Partitions { office: self.office, statuses: &statuses };
         let weakening_times = partitions.list_weakening_times(&plans, time);
-        let describe_valley = |plan: &PlanStatus| {
+        let describe_valley = |plan: &MonitoredPlan| {
             self.describe_valley(plan, partitions, weakening_times.get(&plan.valley).copied(), time)
         };
         let valleys = Vec::from_iter(plans.iter().filter_map(describe_valley));
         let is_urgent =
-            |plan: &&PlanStatus| valleys.iter().any(|it| it.valley == plan.valley && it.urgent_reason.is_some());
+            |plan: &&MonitoredPlan| valleys.iter().any(|it| it.valley == plan.valley && it.urgent_reason.is_some());
         let roads = self.list_road_constraints(plans.iter().filter(is_urgent), time);
         let (inputs, running) = ((statuses.collect_candidates(), valleys, roads), statuses.collect_running_chargers());
         if weakening_times != self.office.guard.weakening_times {
@@ -245,7 +244,7 @@ impl<'a> ValidatorPlanner<'a> {
         let is_signature_overdue =
             |&&id: &&ChargerId| self.office.node.get_statements().get_statement(id, Scope::Primary).is_none();
         let (mut consents, pinned) =
-            (self.office.node.get_plan_consents().clone(), PlanConsent { is_pinned: true, ..Default::default() });
+            (self.office.monitor.get_plan_consents().clone(), PlanConsent { is_pinned: true, ..Default::default() });
         consents.extend(validators.intersection(&running).filter(is_signature_overdue).map(|&id| (id, pinned)));
         let is_change = (std::mem::replace(&mut self.office.planning.last_inputs, inputs.clone()) != inputs)
             | (std::mem::replace(&mut self.office.planning.last_consents, consents.clone()) != consents);
@@ -267,13 +266,13 @@ impl<'a> ValidatorPlanner<'a> {
     /// Returns `None` if the valley must not get a plan now.
     fn describe_valley(
         &self,
-        status: &PlanStatus,
+        status: &MonitoredPlan,
         partitions: Partitions,
         weakening_time: Option<i64>,
         time: i64,
     ) -> Option<ValleyState> {
         let (directory, timeouts) =
-            (self.office.node.get_replica().get_directory(), self.office.node.get_typical_timeouts());
+            (self.office.node.get_replica().get_directory(), self.office.monitor.get_typical_timeouts());
         let (plans, statuses) = (directory.get_plans(), partitions.statuses);
         let count_running_and_issued = |valley: Option<&str>| {
             let chargers = directory.list_chargers().filter(|(_, info)| valley.is_none_or(|name| info.valley == name));
@@ -340,7 +339,7 @@ impl<'a> ValidatorPlanner<'a> {
 
     /// Returns whether over a third of the valley's running logs have yet to switch. A log whose validators are
     /// destroyed or stopped may never switch, so it does not count.
-    fn is_switch_in_progress(&self, status: &PlanStatus, statuses: &ValidatorStatuses) -> bool {
+    fn is_switch_in_progress(&self, status: &MonitoredPlan, statuses: &ValidatorStatuses) -> bool {
         let node = &self.office.node;
         let may_vote = |id| !statuses.get_status(id).is_gone();
         let is_blocked = |log| {
@@ -361,7 +360,7 @@ impl<'a> ValidatorPlanner<'a> {
 
     /// The request for announcements follows the first entry's arrival, which can be long after any dated record.
     fn estimate_request_time(&self, number: RecordNumber) -> i64 {
-        let entries = self.office.node.list_finality_statuses().filter_map(|status| status.oldest_entry);
+        let entries = self.office.list_finality_statuses().filter_map(|status| status.oldest_entry);
         entries.map(|entry| entry.arrival_time).min().unwrap_or(i64::MIN).max(self.estimate_record_time(number))
     }
 
@@ -379,7 +378,7 @@ impl<'a> ValidatorPlanner<'a> {
         if sets.is_empty() || !self.office.get_validator_policy().is_automatic {
             return Ok(Vec::new());
         }
-        let valleys = BTreeMap::from_iter(self.office.node.list_plan_statuses().map(|it| (it.valley.clone(), it)));
+        let valleys = BTreeMap::from_iter(self.office.list_plan_statuses().map(|it| (it.valley.clone(), it)));
         let roads = Roads::new(self.office).list_closing_roads(time);
         sets.retain(|set| {
             valleys.get(&set.valley).is_some_and(|valley| {
@@ -400,7 +399,7 @@ impl<'a> ValidatorPlanner<'a> {
 
     /// Returns whether `set` would hand `valley` to validators behind one of the closing `roads` that it does not cross
     /// yet.
-    fn adds_closed_road(&self, valley: &PlanStatus, set: &QuorumSet, roads: &[Road]) -> bool {
+    fn adds_closed_road(&self, valley: &MonitoredPlan, set: &QuorumSet, roads: &[Road]) -> bool {
         !roads.is_empty()
             && !Roads::new(self.office)
                 .collect_crossed_roads(roads, &valley.valley, set)
@@ -434,7 +433,7 @@ impl<'a> ValidatorPlanner<'a> {
     pub fn require_usable_plans(&mut self, plans: &[ValidatorPlan]) -> Result<(), OfficeError> {
         let valleys = ValidatorSets::new(self.office).list_installed_valleys();
         self.update_readmissions(&valleys);
-        let (office, consents) = (&*self.office, self.office.node.get_plan_consents());
+        let (office, consents) = (&*self.office, self.office.monitor.get_plan_consents());
         let statuses = ValidatorStatuses::new(office, &valleys);
         let find_failure = |id, set: &QuorumSet| match statuses.get_status(id) {
             status if !status.standing.can_vote() => status.standing.disqualification.map(|cause| cause.to_string()),
@@ -461,7 +460,7 @@ impl<'a> ValidatorPlanner<'a> {
         Ok(())
     }
 
-    fn is_in_need(&self, valley: &PlanStatus, statuses: &ValidatorStatuses) -> bool {
+    fn is_in_need(&self, valley: &MonitoredPlan, statuses: &ValidatorStatuses) -> bool {
         PendingLogs::new(self.office).has_waiting_log(&valley.valley)
             || ValidatorSets::new(self.office)
                 .is_weakened(valley, &|id| statuses.get_presence(id, valley) == Presence::Silent)
@@ -473,7 +472,7 @@ impl<'a> ValidatorPlanner<'a> {
         let statuses = ValidatorStatuses::new(self.office, &valleys);
         let roads = Vec::from_iter(Roads::new(self.office).list_constraints(time).into_iter().map(|it| it.road));
         valleys.retain(|it| self.is_in_need(it, &statuses) || !self.collect_crossed_roads(it, &roads).is_empty());
-        valleys.into_iter().map(|valley| valley.valley).collect()
+        valleys.into_iter().map(|valley| valley.valley.clone()).collect()
     }
 
     /// Lists the valleys in which a log still needs `charger`, given that the other retiring validators go too.
@@ -507,8 +506,7 @@ impl<'a> ValidatorPlanner<'a> {
             return Vec::new();
         }
         let statuses = ValidatorStatuses::new(office, []);
-        let valleys =
-            office.node.list_plan_statuses().filter(|it| is_selected(&NeededSets::new(office, &statuses, it)));
-        Vec::from_iter(BTreeSet::from_iter(valleys.map(|status| status.valley)))
+        let valleys = office.list_plan_statuses().filter(|it| is_selected(&NeededSets::new(office, &statuses, it)));
+        Vec::from_iter(BTreeSet::from_iter(valleys.map(|status| status.valley.clone())))
     }
 }

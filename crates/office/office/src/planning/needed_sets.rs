@@ -6,19 +6,18 @@
 use std::collections::BTreeSet;
 
 use cowbridge_fba::{PlanId, QuorumSet, Succession};
-use cowbridge_node::PlanStatus;
 use cowbridge_protocol::{ChargerId, Scope};
 
 use super::is_refusing;
 use super::status::{Disqualification, Presence, Service, Signatures, Standing};
 use crate::stopped_log::StoppedLog;
-use crate::{CreditPositions, Office, ValidatorStatuses};
+use crate::{CreditPositions, MonitoredPlan, Office, ValidatorStatuses};
 
 /// Returns `set`, a quorum set or stop set of `plan`, without the validators whose owners refuse that plan.
 pub(super) fn remove_refusing_validators(office: &Office, plan: PlanId, mut set: QuorumSet) -> QuorumSet {
     if let Some(plan) = office.node.get_replica().get_directory().get_plans().find_plan(plan) {
         let planned_set = plan.build_quorum_set();
-        set.validators.retain(|&id| !is_refusing(office.node.get_plan_consents(), id, &planned_set));
+        set.validators.retain(|&id| !is_refusing(office.monitor.get_plan_consents(), id, &planned_set));
     }
     set
 }
@@ -39,7 +38,7 @@ fn list_seal_sets(succession: &Succession, plan: PlanId) -> Vec<QuorumSet> {
 pub(crate) struct NeededSets<'a> {
     office: &'a Office,
     statuses: &'a ValidatorStatuses<'a>,
-    status: &'a PlanStatus,
+    status: &'a MonitoredPlan,
     /// Only those that can still be satisfied, if the silent validators return and the refusing ones consent.
     sets: BTreeSet<QuorumSet>,
     /// The quorum sets that only the return of a retired, silent validator or an installation can satisfy.
@@ -55,7 +54,7 @@ impl<'a> NeededSets<'a> {
     ///
     /// It needs a quorum for its entries, and the stop set for the replacement of its credit. After the seal, credit
     /// that still waits needs the later plans only.
-    pub fn new(office: &'a Office, statuses: &'a ValidatorStatuses<'a>, status: &'a PlanStatus) -> Self {
+    pub fn new(office: &'a Office, statuses: &'a ValidatorStatuses<'a>, status: &'a MonitoredPlan) -> Self {
         let (node, replica) = (&office.node, office.node.get_replica());
         let (sets, blocked_sets) = Default::default();
         let mut needs = Self { office, statuses, status, sets, blocked_sets, unreplaceable_logs: Vec::new() };

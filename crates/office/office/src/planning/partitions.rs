@@ -3,12 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use cowbridge_node::PlanStatus;
 use cowbridge_protocol::ChargerId;
 
 use super::status::Signatures;
 use super::{PlannerRoster, Roads};
-use crate::{Office, PendingLogs, ValidatorSets, ValidatorStatuses};
+use crate::{MonitoredPlan, Office, PendingLogs, ValidatorSets, ValidatorStatuses};
 
 /// Sessions say little about a set's future speed if more than this share of it has returned from an absence meanwhile.
 const MAX_RETURNED_PERCENT: usize = 10;
@@ -31,7 +30,7 @@ pub(super) struct Partitions<'a> {
 impl Partitions<'_> {
     /// A plan takes effect only once it has reached the valley's chargers, and the current set has decided their
     /// switch.
-    pub fn can_switch_valley(self, valley: &PlanStatus) -> bool {
+    pub fn can_switch_valley(self, valley: &MonitoredPlan) -> bool {
         let chargers = list_valley_chargers(self.office, &valley.valley).into_iter();
         let chargers = chargers.map(|id| self.statuses.get_status(id));
         let is_cut_off = chargers.clone().any(|it| it.is_lagging || it.is_behind_closed_road)
@@ -40,7 +39,7 @@ impl Partitions<'_> {
     }
 
     /// Returns since when each valley with a weakened set has had it.
-    pub fn list_weakening_times(self, valleys: &[PlanStatus], time: i64) -> BTreeMap<String, i64> {
+    pub fn list_weakening_times(self, valleys: &[MonitoredPlan], time: i64) -> BTreeMap<String, i64> {
         let weakened = valleys.iter().filter(|valley| {
             self.can_switch_valley(valley)
                 && ValidatorSets::new(self.office).is_weakened(valley, &|id| self.statuses.is_lost(id, valley))
@@ -51,8 +50,8 @@ impl Partitions<'_> {
     }
 
     /// Returns how long a weakened set stands before it is replaced.
-    pub fn choose_replacement_delay_s(self, valley: &PlanStatus, time: i64) -> i64 {
-        let (members, timeouts) = (valley.quorum_set.collect_nodes(), self.office.node.get_typical_timeouts());
+    pub fn choose_replacement_delay_s(self, valley: &MonitoredPlan, time: i64) -> i64 {
+        let (members, timeouts) = (valley.quorum_set.collect_nodes(), self.office.monitor.get_typical_timeouts());
         let chargers = members.iter().copied().chain(list_valley_chargers(self.office, &valley.valley));
         if !ValidatorSets::new(self.office).is_weakened(valley, &|_| false) && !self.has_current_quorum(valley, time) {
             // The office itself may be cut off. Old dates on signatures that arrive even later show wrong clocks.
@@ -71,8 +70,8 @@ impl Partitions<'_> {
     }
 
     /// Returns whether the office's sessions show the traffic that the valley's next set would meet.
-    pub fn has_representative_sessions(self, valley: &PlanStatus, time: i64) -> bool {
-        let (members, timeouts) = (valley.quorum_set.collect_nodes(), self.office.node.get_typical_timeouts());
+    pub fn has_representative_sessions(self, valley: &MonitoredPlan, time: i64) -> bool {
+        let (members, timeouts) = (valley.quorum_set.collect_nodes(), self.office.monitor.get_typical_timeouts());
         let start_time = PlannerRoster::compute_session_times(timeouts, time).start;
         self.has_current_quorum(valley, time)
             && MAX_RETURNED_PERCENT * members.len() >= 100 * self.count_returns(members, start_time)
@@ -81,13 +80,11 @@ impl Partitions<'_> {
 
     /// Returns whether a voting quorum has signed statements lately, by its own clocks. A late arrival cannot fake
     /// that, but wrong clocks can hide it.
-    fn has_current_quorum(self, valley: &PlanStatus, time: i64) -> bool {
+    fn has_current_quorum(self, valley: &MonitoredPlan, time: i64) -> bool {
         let start_time = self.office.node.get_replica().get_directory().get_roster().start_time;
         let is_current = |id| {
             let minute = self.statuses.get_status(id).activity.and_then(|activity| activity.statement_minute);
-            minute.is_some_and(|it| {
-                time - start_time - 60 * i64::from(it) <= self.office.node.get_timeouts(id).signature_s
-            })
+            minute.is_some_and(|it| time - start_time - 60 * i64::from(it) <= self.office.get_timeouts(id).signature_s)
         };
         valley.quorum_set.is_satisfied_by(&|id| self.statuses.is_voting(id, valley) && is_current(id))
     }

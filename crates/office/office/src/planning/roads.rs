@@ -42,7 +42,7 @@ impl<'a> Roads<'a> {
     pub fn list_constraints(self, time: i64) -> Vec<RoadConstraint> {
         RoadConstraint::select_roads(
             &self.list_roads(),
-            time..time + self.office.node.get_typical_timeouts().get_settling_s(),
+            time..time + self.office.monitor.get_typical_timeouts().get_settling_s(),
         )
     }
 
@@ -70,7 +70,7 @@ impl<'a> Roads<'a> {
     /// Returns the lowest tolerance that the treasurer accepts for `valley` because of a road that can close about
     /// `time`.
     pub(crate) fn find_accepted_tolerance(self, valley: &str, time: i64) -> Option<usize> {
-        let settling_s = self.office.node.get_typical_timeouts().get_settling_s();
+        let settling_s = self.office.monitor.get_typical_timeouts().get_settling_s();
         let roads = RoadConstraint::select_roads(&self.list_roads(), time - settling_s..time + settling_s);
         roads.iter().filter_map(|road| road.min_tolerances.get(valley).copied()).min()
     }
@@ -81,8 +81,8 @@ impl<'a> Roads<'a> {
         self,
         signer_counts: &BTreeMap<&'v str, (usize, usize)>,
     ) -> Vec<(String, BTreeSet<&'v str>)> {
-        let Some(time) = self.office.node.get_last_contact_time() else { return Vec::new() };
-        let start_time = time - self.office.node.get_typical_timeouts().get_silence_s();
+        let Some(time) = self.office.monitor.get_last_contact_time() else { return Vec::new() };
+        let start_time = time - self.office.monitor.get_typical_timeouts().get_silence_s();
         let find_side = |road: Road| {
             let list_side = |is_behind| {
                 signer_counts.iter().filter(|it| road.valleys.contains(*it.0) == is_behind).collect::<Vec<_>>()

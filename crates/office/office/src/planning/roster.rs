@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
+use crate::Timeouts;
 use cowbridge_fba::{NodeIndex, QuorumSet};
-use cowbridge_node::Timeouts;
 use cowbridge_protocol::{ChargerId, ChargerInfo, Directory};
 use cowbridge_scenario::{Charger, DAY_S, Visit};
 use cowbridge_slices::{MAX_PERIOD_DAYS, PlugIn, QuorumPlan, RoadConstraint, TrafficHistory, compute_flat_tolerance};

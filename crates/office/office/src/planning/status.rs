@@ -3,11 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cowbridge_node::{ChargerActivity, Node, PlanStatus};
 use cowbridge_protocol::{ChargerId, LedgerFormat, OutageCause, Scope, SoftwareVersion};
 
 use super::roads::Roads;
-use crate::{Destinations, Fleet, Office, PendingLogs};
+use crate::{ChargerActivity, Destinations, FinalityMonitor, Fleet, MonitoredPlan, Office, PendingLogs};
 
 /// Validators of earlier releases sign nothing while they have no entry to back.
 const FIRST_IDLE_SIGNING_VERSION: SoftwareVersion = SoftwareVersion([0, 4, 0]);
@@ -162,16 +161,16 @@ pub(super) struct Readmissions {
 }
 
 impl Readmissions {
-    pub fn update_times(&mut self, node: &Node, valleys: &[&PlanStatus]) {
-        let activities = node.get_charger_activities();
+    pub fn update_times(&mut self, monitor: &FinalityMonitor, valleys: &[&MonitoredPlan]) {
+        let activities = monitor.get_charger_activities();
         self.times.retain(|(id, valley), &mut time| {
-            let is_member = |it: &&PlanStatus| it.valley == *valley && it.quorum_set.collect_nodes().contains(id);
+            let is_member = |it: &&MonitoredPlan| it.valley == *valley && it.quorum_set.collect_nodes().contains(id);
             !valleys.iter().any(is_member) && activities.get(id).is_some_and(|it| it.signature_time <= time)
         });
         for valley in valleys {
             for (&id, activity) in valley.silent_validators.iter().filter_map(|id| activities.get_key_value(id)) {
                 let is_selling = activity.overdue_time.is_none();
-                let exclusion_s = if is_selling { node.get_typical_timeouts().get_plan_life_s() } else { 0 };
+                let exclusion_s = if is_selling { monitor.get_typical_timeouts().get_plan_life_s() } else { 0 };
                 self.times.insert((id, valley.valley.clone()), activity.signature_time + exclusion_s);
             }
         }
@@ -190,8 +189,8 @@ pub(crate) struct ValidatorStatuses<'a> {
 
 impl<'a> ValidatorStatuses<'a> {
     /// Only silence in `valleys` makes a charger lag.
-    pub fn new<'b>(office: &'a Office, valleys: impl IntoIterator<Item = &'b PlanStatus>) -> Self {
-        let (node, directory) = (&office.node, office.node.get_replica().get_directory());
+    pub fn new<'b>(office: &'a Office, valleys: impl IntoIterator<Item = &'b MonitoredPlan>) -> Self {
+        let directory = office.node.get_replica().get_directory();
         let started = valleys.into_iter().filter(|it| !PendingLogs::new(office).is_awaiting_first_plan(it));
         let silent = started.flat_map(|valley| valley.silent_validators.iter().copied());
         let lagging = BTreeSet::from_iter(silent.chain(office.planning.readmissions.times.keys().map(|key| key.0)));
@@ -202,7 +201,7 @@ impl<'a> ValidatorStatuses<'a> {
             let status = ValidatorStatus {
                 standing,
                 signatures: signatures.classify_charger(id),
-                activity: node.get_charger_activities().get(&id).copied(),
+                activity: office.monitor.get_charger_activities().get(&id).copied(),
                 is_lagging: lagging.contains(&id) && standing.service != Service::Stopped,
                 is_behind_closed_road: false,
                 is_valley_reachable: false,
@@ -243,7 +242,7 @@ impl<'a> ValidatorStatuses<'a> {
         }
     }
 
-    /// A valley without a charger in good standing may never be heard again, so it counts as reachable.
+    /// A valley without an active charger may never be heard again, so it counts as reachable.
     ///
     /// A log that waits for its first plan gives validators nothing to back. It counts only if no other charger is to
     /// remain in the valley.
@@ -273,7 +272,7 @@ impl<'a> ValidatorStatuses<'a> {
 
     /// No validator lags in a valley without new entries, so a retiring or retired one is judged by its signatures too.
     /// One that lags only in other valleys, as after a closure, still serves this one.
-    pub fn get_presence(&self, id: ChargerId, valley: &PlanStatus) -> Presence {
+    pub fn get_presence(&self, id: ChargerId, valley: &MonitoredPlan) -> Presence {
         let (status, absent) = (self.get_status(id), &valley.absent_validators);
         let is_blocked = || !valley.quorum_set.is_satisfied_by(&|id| !absent.silent.contains(&id));
         if absent.silent.contains(&id) {
@@ -291,12 +290,12 @@ impl<'a> ValidatorStatuses<'a> {
     }
 
     /// Returns whether the set of `valley` must do without `id` until somebody repairs it.
-    pub fn is_lost(&self, id: ChargerId, valley: &PlanStatus) -> bool {
+    pub fn is_lost(&self, id: ChargerId, valley: &MonitoredPlan) -> bool {
         matches!(self.get_presence(id, valley), Presence::Silent | Presence::SilentElsewhere)
     }
 
-    /// Returns whether `id` is in good standing, and known to vote in `valley`.
-    pub fn is_voting(&self, id: ChargerId, valley: &PlanStatus) -> bool {
+    /// Returns whether `id` is active, and known to vote in `valley`.
+    pub fn is_voting(&self, id: ChargerId, valley: &MonitoredPlan) -> bool {
         self.get_presence(id, valley) == Presence::Confirmed && self.get_status(id).standing.service != Service::Stopped
     }
 
@@ -314,8 +313,8 @@ impl<'a> ValidatorStatuses<'a> {
 
     /// Returns whether a declared outage would make `id` silent before a later plan could take effect.
     fn expects_long_outage(&self, id: ChargerId) -> bool {
-        let (node, timeouts) = (&self.office.node, self.office.node.get_typical_timeouts());
-        let Some(time) = node.get_last_contact_time() else { return false };
+        let (node, timeouts) = (&self.office.node, self.office.monitor.get_typical_timeouts());
+        let Some(time) = self.office.monitor.get_last_contact_time() else { return false };
         node.get_replica().get_directory().get_outages().list_outages(id).iter().any(|outage| {
             outage.cause == OutageCause::Declared
                 && outage.start_time < time + timeouts.get_settling_s()
@@ -333,7 +332,8 @@ struct SignatureClassifier<'a> {
 
 impl<'a> SignatureClassifier<'a> {
     fn new(office: &'a Office) -> Self {
-        let (activities, directory) = (office.node.get_charger_activities(), office.node.get_replica().get_directory());
+        let (activities, directory) =
+            (office.monitor.get_charger_activities(), office.node.get_replica().get_directory());
         let (valleys, mut first_plan_times) = (directory.get_valleys().list_valleys(), BTreeMap::new());
         for (number, plan) in valleys.flat_map(|(_, valley)| directory.get_plans().list_plans(&valley.name)) {
             let Some(&time) = office.registry.public_record_times.get(&number) else { continue };
@@ -345,12 +345,12 @@ impl<'a> SignatureClassifier<'a> {
     }
 
     fn classify_charger(&self, id: ChargerId) -> Signatures {
-        let (node, timeouts) = (&self.office.node, self.office.node.get_timeouts(id));
-        let overdue_time = match node.get_charger_activities().get(&id) {
+        let (node, timeouts) = (&self.office.node, self.office.get_timeouts(id));
+        let overdue_time = match self.office.monitor.get_charger_activities().get(&id) {
             Some(activity) => activity.overdue_time,
             // A first signature has no row until the next commit. One that may be old has an overdue row from the
             // start.
-            None if has_signed(node, id) => None,
+            None if has_signed(self.office, id) => None,
             None => {
                 let start_time = node.get_replica().get_directory().get_roster().start_time;
                 Some(self.first_plan_times.get(&id).unwrap_or(&start_time) + timeouts.signature_s)
@@ -365,8 +365,8 @@ impl<'a> SignatureClassifier<'a> {
 }
 
 /// Returns whether the office has held an entry or a statement of `charger`.
-pub(crate) fn has_signed(node: &Node, charger: ChargerId) -> bool {
-    node.get_replica().get_held_length(charger) > 0
-        || node.get_statements().get_statement(charger, Scope::Primary).is_some()
-        || node.get_charger_activities().get(&charger).is_some_and(ChargerActivity::has_signed)
+pub(crate) fn has_signed(office: &Office, charger: ChargerId) -> bool {
+    office.node.get_replica().get_held_length(charger) > 0
+        || office.node.get_statements().get_statement(charger, Scope::Primary).is_some()
+        || office.monitor.get_charger_activities().get(&charger).is_some_and(ChargerActivity::has_signed)
 }

@@ -242,7 +242,7 @@ impl<'a> Disputes<'a> {
         {
             let (debt_wh, advances) = assess_forgiveness(driver, charger)?;
             let session = BilledSession { driver, charger, sequence, billed_wh };
-            // Which charger in good standing gets a write-off is arbitrary, so only the driver's total counts there.
+            // Which active charger gets a write-off is arbitrary, so only the driver's total counts there.
             let advanced_wh = self.compute_advanced_wh(&session, u32::MAX, if is_stopped { debt_wh } else { 0 })?;
             let overlap_wh = (made_good_wh - (billed_wh - advanced_wh)).max(0);
             let own_wh = billed_wh - self.sum_limited_wh(&session, &advances)?;

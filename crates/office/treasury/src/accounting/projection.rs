@@ -4,7 +4,7 @@ use cowbridge_office::{PendingClose, PendingSales, PendingSession};
 use cowbridge_protocol::{ChargerId, DriverId};
 
 use crate::accounting::sales::Session;
-use crate::{Positions, Prices, Result, Sales, Statement, Statements, Treasury};
+use crate::{MemberStatement, Positions, Prices, Result, Sales, Statements, Treasury};
 
 #[derive(Clone, Copy)]
 pub struct Projections<'a> {
@@ -68,7 +68,7 @@ impl<'a> Projections<'a> {
         member: &str,
         sales: &[Vec<(ChargerId, PendingSales)>],
         time: i64,
-    ) -> Result<Statement> {
+    ) -> Result<MemberStatement> {
         self.run_and_roll_back(|| {
             sales.iter().try_for_each(|sales| self.book_pending_sales(sales, time))?;
             Statements::new(self.treasury).build_statement(member, None)

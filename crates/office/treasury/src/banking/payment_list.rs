@@ -118,12 +118,12 @@ impl<'a> PaymentList<'a> {
             Some(Identity::Doubtful(ids)) => candidate_ids = Some(ids.clone()),
             _ => {}
         }
-        let resemblance = match self.has_transaction_ids {
+        let duplicate_match = match self.has_transaction_ids {
             _ if known_id.is_some() => DuplicateMatch::None,
             true => self.standing_orders.find_payment_without_id(payment, report)?,
             false => self.standing_orders.find_payments_with_id(report)?,
         };
-        match resemblance {
+        match duplicate_match {
             DuplicateMatch::None => {}
             DuplicateMatch::Known(id) => return reports.add_report(&id, report).map(|_| PaymentOutcome::Unchanged),
             DuplicateMatch::Doubtful(mut ids) => {

@@ -28,7 +28,7 @@ impl<'a> ChargerIndex<'a> {
     }
 
     /// The node keeps statements only in memory, so their times stay as stored until newer ones arrive. The held
-    /// length of a log in good standing never falls, so that it outlasts a restore of an older ledger. An imported
+    /// length of an active log never falls, so that it outlasts a restore of an older ledger. An imported
     /// position stays too.
     pub fn store_chargers(self, office: &Office) -> Result<()> {
         let (node, directory) = (office.get_node(), office.get_node().get_replica().get_directory());
@@ -92,7 +92,7 @@ impl<'a> ChargerIndex<'a> {
             )?;
         }
         self.copy_sites()?;
-        LedgerFacts::new(self.treasury).store_facts(node)
+        LedgerFacts::new(self.treasury).store_facts(office)
     }
 
     /// Gives each charger `NAME#INDEX` without a site that of `NAME`, whose enrolment has repeated its own.

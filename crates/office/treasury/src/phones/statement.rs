@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::balance::EntryKind;
 use crate::reports::statement::sum_vat_lines;
-use crate::{AccountLine, CreditBalance, Periods, Result, Statement, Statements, Totals, Treasury};
+use crate::{AccountLine, CreditBalance, MemberStatement, Periods, Result, Statements, Totals, Treasury};
 
 /// One phone's part of a statement.
 #[derive(Debug, Deserialize, Serialize)]
@@ -38,7 +38,7 @@ fn add_totals(sum: &mut Totals, part: Totals) {
     sum.unbalanced_driver_count += part.unbalanced_driver_count;
 }
 
-fn merge_statement(sum: &mut Statement, part: Statement) {
+fn merge_statement(sum: &mut MemberStatement, part: MemberStatement) {
     add_totals(&mut sum.balance, part.balance);
     add_credit(&mut sum.opening, part.opening);
     add_credit(&mut sum.closing, part.closing);
@@ -65,7 +65,7 @@ fn describe_entry(kind: EntryKind) -> Option<&'static str> {
 }
 
 /// `statement` is that of the member's own row, which has their first phone.
-pub(crate) fn add_phones(treasury: &Treasury, statement: &mut Statement) -> Result<()> {
+pub(crate) fn add_phones(treasury: &Treasury, statement: &mut MemberStatement) -> Result<()> {
     let (first_period, last_period) =
         (statement.period.unwrap_or(0), Periods::new(treasury).resolve_period(statement.period)?);
     let table = if statement.number.is_some() { "statement_phones" } else { "open_statement_phones" };

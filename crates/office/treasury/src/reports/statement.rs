@@ -113,7 +113,7 @@ pub struct CreditBalance {
 }
 
 #[derive(Debug, Deserialize, Serialize)]
-pub struct Statement {
+pub struct MemberStatement {
     /// Only the statement of a closed period has one.
     pub number: Option<u64>,
     /// `None` for all periods.
@@ -145,7 +145,7 @@ pub struct Statement {
     pub phones: Vec<PhoneSummary>,
 }
 
-impl Statement {
+impl MemberStatement {
     /// Returns `None` unless the member has a shared balance.
     pub fn find_phone_name(&self, driver: DriverId) -> Option<&str> {
         self.phones.iter().find(|phone| phone.driver == driver).map(|phone| phone.name.as_str())
@@ -200,7 +200,7 @@ impl<'a> Statements<'a> {
     }
 
     /// With `period`, lists only the payments, grants and sessions that were booked or changed in it.
-    pub fn build_statement(self, key: &str, period: Option<u32>) -> Result<Statement> {
+    pub fn build_statement(self, key: &str, period: Option<u32>) -> Result<MemberStatement> {
         self.treasury.read_atomically(|| match Members::new(self.treasury).get_member(key)? {
             MemberRow { phone_count: 1.., .. } => {
                 let mut statement = self.build_account_statement(key, period)?;
@@ -214,7 +214,7 @@ impl<'a> Statements<'a> {
     }
 
     /// Covers one row of `statements`: a member with their first phone, or another driver.
-    pub(crate) fn build_account_statement(self, key: &str, period: Option<u32>) -> Result<Statement> {
+    pub(crate) fn build_account_statement(self, key: &str, period: Option<u32>) -> Result<MemberStatement> {
         self.treasury.read_atomically(|| {
             let (current, first, last) = (Members::new(self.treasury).get_member(key)?, period.unwrap_or(0), Periods::new(self.treasury).resolve_period(period)?);
             let close_time = Periods::new(self.treasury).find_close_time(last)?;
@@ -238,7 +238,7 @@ impl<'a> Statements<'a> {
             let mut forgiven_debts = ForgivenDebts::new(self.treasury).list_forgiven_debts(member.driver, last)?;
             let forgiven_wh: i64 = forgiven_debts.iter().map(|debt| debt.energy_wh).sum();
             forgiven_debts.retain(|debt| debt.period >= first);
-            Ok(Statement {
+            Ok(MemberStatement {
                 number,
                 period,
                 start_time: Periods::new(self.treasury).find_start_time(first)?,

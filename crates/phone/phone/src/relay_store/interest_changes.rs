@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{ChargerId, DecodeError, Scope};
+use cowbridge_protocol::{ChargerId, DecodeError, HOUR_S, Scope};
 use cowbridge_sync::{Salt, StatementCache, StatementPosition};
 
-const HOUR_S: i64 = 3_600;
 /// Of an encoded position.
 const POSITION_BYTES: usize = 8;
 

@@ -1,12 +1,10 @@
-//! The wallet and the office's answer in format version 1. These types are frozen.
+//! The wallet in format version 1. These types are frozen.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cowbridge_placement::Forecast;
-use cowbridge_protocol::{
-    ChargerId, DriverId, GrantNotification, Hash, PublicKey, Record, RecordNumber, SecretKey, Signed, TransferOrder,
-};
+use cowbridge_protocol::{ChargerId, DriverId, Hash, Record, RecordNumber, SecretKey, Signed, TransferOrder};
 use serde::Deserialize;
 
 use super::WatchedReceipt;
@@ -94,34 +92,6 @@ impl From<Wallet> for super::Wallet {
             usual_chargers: UsualChargers::new(v1.forecast.list_frequent_chargers()),
             forecast: v1.forecast,
             ..Self::new(v1.network, v1.key)
-        }
-    }
-}
-
-#[derive(Deserialize)]
-pub(crate) struct WalletUpdate {
-    driver: DriverId,
-    key: PublicKey,
-    key_record: Option<Arc<Record>>,
-    holdings_wh: Vec<(ChargerId, u32)>,
-    grants: Vec<GrantNotification>,
-}
-
-impl From<WalletUpdate> for cowbridge_protocol::WalletUpdate {
-    fn from(WalletUpdate { driver, key, key_record, holdings_wh, grants }: WalletUpdate) -> Self {
-        let (is_replacement, (rows, summary, unavailable, signature, successor_records)) =
-            (!holdings_wh.is_empty(), Default::default());
-        Self {
-            driver,
-            key,
-            key_record,
-            is_replacement,
-            grants,
-            rows,
-            summary,
-            unavailable,
-            signature,
-            successor_records,
         }
     }
 }

@@ -188,11 +188,11 @@ impl Adversary {
             claims[log][phase as usize] = Some(claim);
         }
         let (digested_mask, is_stopped): (u8, bool) = input.arbitrary()?;
-        let singles = (0..claims.len() as u32).filter(|log| digested_mask >> (log % 8) & 1 == 0);
-        let singles = Vec::from_iter(singles.map(|log| (ChargerId(log), is_stopped)));
+        let explicit_logs = (0..claims.len() as u32).filter(|log| digested_mask >> (log % 8) & 1 == 0);
+        let explicit_logs = Vec::from_iter(explicit_logs.map(|log| (ChargerId(log), is_stopped)));
         self.counter = self.counter.saturating_add(*input.choose(&[1, 1, 1, 1, 1, 1, 0, u32::MAX])?);
         let quorum_set = generate_quorum_set(input, 3)?;
-        Ok(self.sign_claims(&BYZANTINE_NODES[input.choose_index(2)?..], &quorum_set, &claims, &singles))
+        Ok(self.sign_claims(&BYZANTINE_NODES[input.choose_index(2)?..], &quorum_set, &claims, &explicit_logs))
     }
 
     /// Lets both Byzantine nodes back the tip of one branch, and sends that branch. Independent choices rarely agree
@@ -203,10 +203,14 @@ impl Adversary {
         }
         let (branch, mut claims) = (input.choose(&self.branches)?, [[None; 2]; 4]);
         claims[branch.log][input.choose_index(2)?] = Some(branch.get_claim(branch.get_length()));
-        let (singles, bytes) = ([(branch.log, input.arbitrary()?)], branch.encode());
+        let (explicit_logs, bytes) = ([(branch.log, input.arbitrary()?)], branch.encode());
         self.counter = self.counter.saturating_add(1);
-        let mut messages =
-            self.sign_claims(&BYZANTINE_NODES, &QuorumSet::new_flat(3, ChargerId::range(0..4)), &claims, &singles);
+        let mut messages = self.sign_claims(
+            &BYZANTINE_NODES,
+            &QuorumSet::new_flat(3, ChargerId::range(0..4)),
+            &claims,
+            &explicit_logs,
+        );
         // A charger keeps another branch only after it has asked for it, which takes a contact.
         messages.push(Message::Branches(SegmentWriter::encode_all(self.branches.iter().flat_map(Branch::list_blocks))));
         messages.insert(0, Message::Segments(bytes));
@@ -218,10 +222,10 @@ impl Adversary {
         signers: &[ChargerId],
         quorum_set: &QuorumSet,
         claims: &[[Option<Claim>; SIDE_COUNT]],
-        singles: &[(ChargerId, bool)],
+        explicit_logs: &[(ChargerId, bool)],
     ) -> Vec<Message> {
         let sign = |&signer: &ChargerId| {
-            let draft = UniformDraft { signer, counter: self.counter, quorum_set, claims, singles };
+            let draft = UniformDraft { signer, counter: self.counter, quorum_set, claims, explicit_logs };
             self.founding.sign_statement(&draft).as_bytes().to_vec()
         };
         let statements = Vec::from_iter(signers.iter().map(sign));
@@ -362,7 +366,7 @@ impl Adversary {
             let log = if input.int_in_range(0..=7)? == 7 { ChargerId(generate_number(input)?) } else { log };
             Ok(RequestedHead { log, claim, floor: generate_number(input)? })
         })?;
-        summary.needs = generate_list(input, 3, |input| {
+        summary.entry_requests = generate_list(input, 3, |input| {
             Ok(EntryRequest {
                 log: ChargerId(generate_number(input)?),
                 start: generate_number(input)?,

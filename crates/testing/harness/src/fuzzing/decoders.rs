@@ -126,8 +126,8 @@ pub fn fuzz_message(bytes: &[u8]) {
                 let certificate = wire.and_then(|wire| Certificate::verify(wire, directory, |_, _| None).ok());
                 assert!(certificate.is_none_or(|certificate| certificate.list_signatures().is_empty()));
             }
-            Ok(Message::MissingDataReport(shortfall) | Message::TransientMissingDataReport(shortfall)) => {
-                _ = shortfall.check_limits()
+            Ok(Message::MissingDataReport(missing_data) | Message::TransientMissingDataReport(missing_data)) => {
+                _ = missing_data.check_limits()
             }
             Ok(Message::SnapshotRequests(requests)) => {
                 let requests = SnapshotRequest::check_limits(requests).unwrap_or_default();

@@ -82,7 +82,10 @@ fn receipts_that_each_cost_a_replay_are_limited_per_contact() {
     let begin = Message::Begin { accused: Vec::new(), receipts: Vec::new() };
     phone.exchange(charger, &[begin, Message::Receipts(vec![receipt.clone(); MAX_RECEIPT_QUERY_COUNT])]).unwrap();
     let result = phone.exchange(charger, &[Message::Receipts(vec![receipt])]);
-    assert!(matches!(result, Err(ContactError::Protocol(_))), "{result:?}");
+    assert!(
+        matches!(result, Err(ContactError::UnexpectedMessage { phase: "Upload", message: "Receipts" })),
+        "{result:?}"
+    );
 }
 
 #[test]

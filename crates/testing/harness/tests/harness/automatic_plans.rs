@@ -238,7 +238,7 @@ fn new_consent_survives_a_kill_of_the_office_right_after_its_contact() {
     cooperative.gossip_among(&Vec::from_iter(ChargerId::range(0..7)));
     cooperative.send_courier_to_office();
     open_office(&mut cooperative, &data);
-    assert_eq!(cooperative.office.get_node().get_plan_consents().len(), 3);
+    assert_eq!(cooperative.office.get_monitor().get_plan_consents().len(), 3);
 }
 
 pub fn is_review_due(cooperative: &mut Cooperative) -> bool {

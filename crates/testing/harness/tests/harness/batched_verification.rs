@@ -62,7 +62,7 @@ fn phone_relays_exactly_the_statements_before_a_forged_one() {
         let (founding, plug_in, quorum_set) =
             (cooperative.founding, cooperative.plan_plug_in(0), &QuorumSet::new_flat(3, ChargerId::range(0..4)));
         let sign_statement = |signer| {
-            let draft = UniformDraft::<2> { signer, counter: 7, quorum_set, claims: &[], singles: &[] };
+            let draft = UniformDraft::<2> { signer, counter: 7, quorum_set, claims: &[], explicit_logs: &[] };
             let mut bytes = founding.sign_statement(&draft).as_bytes().to_vec();
             // The second byte is the counter.
             bytes[1] ^= u8::from(signer == forged_signer);

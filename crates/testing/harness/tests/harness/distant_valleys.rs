@@ -213,7 +213,7 @@ fn distant_statement_that_repeats_its_claims_travels_only_every_third_day() {
             counter: day * 1_440,
             quorum_set,
             claims,
-            singles: &[],
+            explicit_logs: &[],
         }));
         let describe_holder =
             |day| StatementPosition { counter: day * 1_440, ..StatementPosition::request_signer(signer) };

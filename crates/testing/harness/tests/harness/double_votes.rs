@@ -72,9 +72,9 @@ pub fn create_branch(log: ChargerId, variant: u8, large_entry_count: u32) -> Bra
     branch
 }
 
-pub fn describe_log(log: ChargerId, claims: &[(VotePhase, Claim)], is_single: bool) -> LogClaims {
+pub fn describe_log(log: ChargerId, claims: &[(VotePhase, Claim)], is_explicit: bool) -> LogClaims {
     let find_claim = |phase| claims.iter().find(|claim| claim.0 == phase).map(|claim| claim.1);
-    LogClaims { log, claims: VotePhase::ALL.map(find_claim), is_single, ..LogClaims::default() }
+    LogClaims { log, claims: VotePhase::ALL.map(find_claim), is_explicit, ..LogClaims::default() }
 }
 
 #[test]
@@ -93,9 +93,9 @@ fn double_vote_convicts_everywhere_however_far_the_echo_leads() {
 /// Charger 0 first holds `branches[0]`. The Byzantine validator echoes it, and then `branches[1]`.
 fn echo_both_branches(branches: [&Branch; 2], padding_section_count: u32) -> Fixture {
     let mut fixture = Fixture::new(&branches[..1], padding_section_count);
-    for (branch, is_single) in branches.into_iter().zip([false, true]) {
+    for (branch, is_explicit) in branches.into_iter().zip([false, true]) {
         let claims = [(VotePhase::Echoed, branch.get_claim(branch.get_length()))];
-        fixture.deliver_claims(vec![describe_log(FORKING_ORIGIN, &claims, is_single)], branch);
+        fixture.deliver_claims(vec![describe_log(FORKING_ORIGIN, &claims, is_explicit)], branch);
     }
     // A claim beyond the held length is requested only once its log is stopped.
     let node = fixture.cooperative.machines[0].charger.get_node_mut();
@@ -208,13 +208,13 @@ fn kept_paths_do_not_grow_with_the_number_of_convicted_signers() {
 
 /// An honest validator that has echoed one branch and accepted another lists the log as stopped, or singly.
 #[test]
-fn accept_of_a_stopped_or_single_log_is_no_echo() {
+fn accept_of_a_stopped_or_explicit_log_is_no_echo() {
     let [accepted, echoed] = [0, 1].map(|variant| create_branch(FORKING_ORIGIN, variant, 0).get_claim(1));
     let quorum_set = &QuorumSet::new_flat(3, ChargerId::range(0..4));
-    for (is_stopped, is_single) in [(false, false), (false, true), (true, false), (true, true)] {
+    for (is_stopped, is_explicit) in [(false, false), (false, true), (true, false), (true, true)] {
         let logs = vec![LogClaims {
             is_stopped,
-            ..describe_log(FORKING_ORIGIN, &[(VotePhase::Accepted, accepted)], is_single)
+            ..describe_log(FORKING_ORIGIN, &[(VotePhase::Accepted, accepted)], is_explicit)
         }];
         let draft = StatementDraft { sections: vec![SectionDraft { quorum_set, logs }], ..Default::default() };
         let statement =
@@ -224,11 +224,15 @@ fn accept_of_a_stopped_or_single_log_is_no_echo() {
             longer: Attestation::ImpliedEcho { statement, log: FORKING_ORIGIN, opening: vec![accepted.hash] }.into(),
             path: Path { start_hash: accepted.hash, operations: Vec::new() },
         };
-        let expected = match is_stopped || is_single {
+        let expected = match is_stopped || is_explicit {
             true => Err(VerifyError::Unfounded("the statement implies no such echo")),
             false => Ok(ChargerId(0)),
         };
-        assert_eq!(proof.verify(FOUNDING.get_directory()), expected, "is_stopped={is_stopped} is_single={is_single}");
+        assert_eq!(
+            proof.verify(FOUNDING.get_directory()),
+            expected,
+            "is_stopped={is_stopped} is_explicit={is_explicit}"
+        );
     }
 }
 
@@ -241,7 +245,7 @@ fn second_echo_convicts_however_the_validator_has_accepted_the_first() {
     let accepts = [
         accept,
         LogClaims { is_stopped: true, ..accept },
-        LogClaims { is_single: true, ..accept },
+        LogClaims { is_explicit: true, ..accept },
         describe_log(FORKING_ORIGIN, &[(VotePhase::Accepted, Claim { length: 1, hash: [9; 32] })], false),
     ];
     for (index, has_explicit_echo) in (0..16).flat_map(|index| [(index, true), (index, false)]) {
@@ -286,10 +290,10 @@ fn double_vote_convicts_although_later_digests_omit_the_first_claim() {
         let mut other = Branch::new(&FOUNDING, OTHER_ORIGIN);
         other.append_filler(3, 0);
         let mut fixture = Fixture::new(&[&first, &other], 0);
-        let mut deliver_claim = |branch: &Branch, has_claim: bool, is_single, other_length| {
+        let mut deliver_claim = |branch: &Branch, has_claim: bool, is_explicit, other_length| {
             let claims = Vec::from_iter(has_claim.then(|| (phase, branch.get_claim(1))));
             let other_claims = describe_log(OTHER_ORIGIN, &[(phase, other.get_claim(other_length))], false);
-            fixture.deliver_claims(vec![describe_log(FORKING_ORIGIN, &claims, is_single), other_claims], branch);
+            fixture.deliver_claims(vec![describe_log(FORKING_ORIGIN, &claims, is_explicit), other_claims], branch);
         };
         deliver_claim(&first, true, false, 1);
         deliver_claim(&first, !withdraws_first, false, 2);

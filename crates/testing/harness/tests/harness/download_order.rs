@@ -51,7 +51,7 @@ fn upload_messages(cooperative: &mut Cooperative, charger: ChargerId, mut messag
 fn sign_statement(signer: ChargerId) -> Arc<Statement> {
     let (quorum_set, claims) =
         (&QuorumSet::new_flat(3, ChargerId::range(0..4)), &[[Some(Claim { length: 1, hash: [1; 32] })]; 22]);
-    FOUNDING.sign_statement(&UniformDraft { signer, counter: 1, quorum_set, claims, singles: &[] })
+    FOUNDING.sign_statement(&UniformDraft { signer, counter: 1, quorum_set, claims, explicit_logs: &[] })
 }
 
 fn sign_statements(signers: Range<u32>) -> Vec<Message> {

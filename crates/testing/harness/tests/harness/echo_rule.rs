@@ -28,7 +28,7 @@ struct Fixture {
     member_claims: [Claims; 4],
     declared_sets: [QuorumSet; 4],
     /// Whether the members list [`ORIGIN`] singly.
-    is_single: bool,
+    is_explicit: bool,
     counter: u32,
 }
 
@@ -52,7 +52,7 @@ impl Fixture {
             member_claims: [[None, Some(prefix.get_claim(1)), None, None]; _],
             branches: vec![prefix],
             declared_sets: MEMBERS.map(|_| founding_set.clone()),
-            is_single: true,
+            is_explicit: true,
             counter: 0,
         };
         fixture.follow_branch(&fixture.branches[0].clone());
@@ -95,7 +95,7 @@ impl Fixture {
                 counter: self.counter,
                 quorum_set,
                 claims: &claims,
-                singles: if self.is_single { &[(ORIGIN, false)] } else { &[] },
+                explicit_logs: if self.is_explicit { &[(ORIGIN, false)] } else { &[] },
             };
             node.receive_statement(FOUNDING.sign_statement(&draft).as_bytes(), 0).unwrap();
         }
@@ -118,7 +118,7 @@ impl Fixture {
 
     /// The log must be listed singly.
     fn get_claims(&self) -> Claims {
-        self.get_statement().find_single(ORIGIN).unwrap().claims
+        self.get_statement().find_explicit_claim(ORIGIN).unwrap().claims
     }
 }
 
@@ -254,7 +254,7 @@ fn implied_votes_count_once_the_echoes_are_verified() {
     let mut fixture = Fixture::new();
     let [voted, echoed] = [&[0][..], &[0, 0]].map(|variants| fixture.create_branch(variants));
     fixture.branches.pop();
-    fixture.is_single = false;
+    fixture.is_explicit = false;
     fixture.follow_branch(&voted);
     fixture.deliver_claim(&[ChargerId(0), ChargerId(1)], VotePhase::Echoed, get_head(&voted));
     fixture.deliver_claim(&[ChargerId(0)], VotePhase::Echoed, get_head(&echoed));
@@ -269,11 +269,11 @@ fn implied_vote_convicts_only_with_a_conflicting_vote() {
     for (second_variants, is_conflict) in [(&[1][..], true), (&[0, 1], false)] {
         let mut fixture = Fixture::new();
         let [echoed, second] = [&[0, 0, 0][..], second_variants].map(|variants| fixture.create_branch(variants));
-        fixture.is_single = false;
+        fixture.is_explicit = false;
         fixture.follow_branch(&echoed);
         fixture.deliver_claim(&[ChargerId(0), ChargerId(1)], VotePhase::Echoed, get_head(&echoed));
         fixture.deliver_claim(&[0, 1, 2].map(ChargerId), VotePhase::Voted, echoed.get_claim(2));
-        fixture.is_single = true;
+        fixture.is_explicit = true;
         fixture.deliver_claim(&[ChargerId(0)], VotePhase::Voted, get_head(&second));
         assert_eq!(!fixture.machine.get_node().is_active(ChargerId(0)), is_conflict);
     }
@@ -283,10 +283,10 @@ fn implied_vote_convicts_only_with_a_conflicting_vote() {
 fn implied_vote_opens_only_along_the_echoed_branch() {
     let mut fixture = Fixture::new();
     let branches = [0, 1].map(|variant| fixture.create_branch(&[variant; 3]));
-    let open_vote = |singles, path_branch: &Branch, path_start| {
+    let open_vote = |explicit_logs, path_branch: &Branch, path_start| {
         let (mut claims, quorum_set) = ([Claims::default(); LOG_COUNT], &fixture.declared_sets[0]);
         claims[ORIGIN] = [Some(get_head(&branches[0])), None, Some(branches[0].get_claim(2)), None];
-        let draft = UniformDraft { signer: ChargerId(0), counter: 1, quorum_set, claims: &claims, singles };
+        let draft = UniformDraft { signer: ChargerId(0), counter: 1, quorum_set, claims: &claims, explicit_logs };
         let attestation = Attestation::ImpliedVote {
             statement: FOUNDING.sign_statement(&draft).as_bytes().to_vec(),
             log: ORIGIN,
@@ -298,7 +298,7 @@ fn implied_vote_opens_only_along_the_echoed_branch() {
     assert_eq!(open_vote(&[], &branches[0], 2), Some(branches[0].get_claim(2)));
     assert_eq!(open_vote(&[], &branches[0], 3), None);
     assert_eq!(open_vote(&[], &branches[1], 2), None);
-    assert_eq!(open_vote(&[(ORIGIN, false)], &branches[0], 2), None, "a single's vote may be on another branch");
+    assert_eq!(open_vote(&[(ORIGIN, false)], &branches[0], 2), None, "an explicit vote may be on another branch");
 }
 
 #[test]
@@ -315,7 +315,7 @@ fn conflicting_claims_are_a_proof_unless_an_accept_can_have_released_one() {
                 counter: index as u32,
                 quorum_set,
                 claims: &claims,
-                singles: &[(ORIGIN, true)],
+                explicit_logs: &[(ORIGIN, true)],
             };
             let statement = FOUNDING.sign_statement(&draft).as_bytes().to_vec();
             Box::new(Attestation::Statement { statement, log: ORIGIN, phase, opening: Vec::new() })

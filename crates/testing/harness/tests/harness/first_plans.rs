@@ -59,7 +59,8 @@ fn show_branch(cooperative: &mut Cooperative, variant: u8, chargers: &[ChargerId
     }
     let (mut claims, quorum_set) = ([[None; 2]; 12], &QuorumSet::new_flat(3, ChargerId::range(0..4)));
     claims[TAMPERED] = [Some(branch.get_claim(1)); 2];
-    let draft = UniformDraft { signer: TAMPERED, counter: variant.into(), quorum_set, claims: &claims, singles: &[] };
+    let draft =
+        UniformDraft { signer: TAMPERED, counter: variant.into(), quorum_set, claims: &claims, explicit_logs: &[] };
     for &charger in chargers {
         let node = cooperative.machines[charger].charger.get_node_mut();
         node.receive_segments(&branch.encode()).unwrap();

@@ -45,7 +45,7 @@ fn create_branches(founding: &'static Founding) -> [Branch; 3] {
 /// Lets each other validator, with some probability, back `claim` in `phase`.
 fn deliver_claims(machine: &mut Machine, random: &mut ChaCha8Rng, counter: u32, phase: VotePhase, claim: Claim) {
     let claims = VotePhase::ALL.map(|other| (other == phase).then_some(claim));
-    let logs = vec![LogClaims { log: ORIGIN, claims, is_single: random.random(), ..LogClaims::default() }];
+    let logs = vec![LogClaims { log: ORIGIN, claims, is_explicit: random.random(), ..LogClaims::default() }];
     let node = machine.charger.get_node_mut();
     for signer in ChargerId::range(1..4).filter(|_| random.random_bool(0.7)) {
         let sections = vec![SectionDraft { quorum_set: &QUORUM_SET, logs: logs.clone() }];

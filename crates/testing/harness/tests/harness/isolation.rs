@@ -176,7 +176,7 @@ fn charger_that_claims_to_hold_nothing_does_not_direct_downloads_indefinitely() 
         // As after an eviction, the phone holds only the last block.
         charger.exchange(phone, &sign_blocks(cooperative.founding)[8..]).unwrap();
         let Some(Message::Summary(wire)) = answer else { panic!("{answer:?}") };
-        Vec::from_iter(wire.needs.iter().map(|need| need.start))
+        Vec::from_iter(wire.entry_requests.iter().map(|need| need.start))
     };
     list_need_starts(ChargerId(3), 0);
     let starts = Vec::from_iter((0..64).map(|index| list_need_starts(ChargerId(index % 2), 9 * BLOCK_LENGTH)));

@@ -39,13 +39,13 @@ fn double_vote_of_a_non_core_member_convicts() {
     }));
     let (founding, time) = (cooperative.founding, cooperative.time);
     let node = cooperative.machines[0].charger.get_node_mut();
-    let [control, is_convicted] = [(10, true), (20, false)].map(|(index, is_first_single)| {
+    let [control, is_convicted] = [(10, true), (20, false)].map(|(index, is_first_explicit_claim)| {
         let (signer, log) = (ChargerId(index), ChargerId(index + 1));
         let quorum_set = &QuorumSet::new_flat(4, ChargerId::range(0..4).chain([signer]));
-        for (variant, is_single) in [(0, is_first_single), (1, true)] {
+        for (variant, is_explicit) in [(0, is_first_explicit_claim), (1, true)] {
             let mut branch = Branch::new(founding, log);
             branch.append_filler(1, variant);
-            let logs = vec![describe_log(log, &[(VotePhase::Echoed, branch.get_claim(1))], is_single)];
+            let logs = vec![describe_log(log, &[(VotePhase::Echoed, branch.get_claim(1))], is_explicit)];
             let counter = founding.get_directory().get_roster().count_minutes(time) + 100 + u32::from(variant);
             let sections = vec![SectionDraft { quorum_set, logs }];
             let draft = StatementDraft { signer, counter, sections, ..Default::default() };

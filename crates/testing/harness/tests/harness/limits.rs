@@ -107,7 +107,7 @@ fn statements_on_18000_logs_verify_and_cover_all_logs_in_turn() {
     let claims = vec![[2, 1].map(|length| Some(Claim { length, hash: [0; _] })); 18_000];
     let (quorum_set, mut logs) = (&QuorumSet::new_flat(47, ChargerId::range(0..69)), BTreeSet::new());
     for counter in 1..=20 {
-        let draft = UniformDraft { signer: ChargerId(0), counter, quorum_set, claims: &claims, singles: &[] };
+        let draft = UniformDraft { signer: ChargerId(0), counter, quorum_set, claims: &claims, explicit_logs: &[] };
         let statement = Statement::verify(founding.get_directory(), founding.sign_statement(&draft).as_bytes());
         logs.extend(statement.unwrap().list_sections().flat_map(|section| section.list_logs()));
     }

@@ -25,7 +25,7 @@ pub fn open_office(cooperative: &mut Cooperative, data: &MemoryDisk) {
 }
 
 pub fn restart_office(cooperative: &mut Cooperative, data: &MemoryDisk) {
-    cooperative.office.get_node_mut().save_finality_monitor(cooperative.time).unwrap();
+    cooperative.office.save_monitor(cooperative.time).unwrap();
     open_office(cooperative, data);
 }
 
@@ -43,7 +43,7 @@ fn restored_or_upgraded_office_does_not_plan_with_dead_chargers() {
         let (mut cooperative, mut data) = create_small_set();
         let empty_backup = data.copy_contents();
         sell_daily(&mut cooperative, 1, 0..7);
-        cooperative.office.get_node_mut().save_finality_monitor(cooperative.time).unwrap();
+        cooperative.office.save_monitor(cooperative.time).unwrap();
         let old_backup = data.copy_contents();
         sell_daily(&mut cooperative, 2, 0..7);
         sell_daily(&mut cooperative, 10, 0..4);

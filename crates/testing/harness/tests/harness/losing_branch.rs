@@ -294,7 +294,8 @@ fn sign_claim(signer: ChargerId, counter: u32, phase: VotePhase, claim: Claim) -
     let mut claims = [[None; 2]; BYZANTINE_NODE.to_index() + 1];
     claims[BYZANTINE_NODE][phase as usize] = Some(claim);
     let quorum_set = &QuorumSet::new_flat(3, ChargerId::range(0..4));
-    let draft = UniformDraft { signer, counter, quorum_set, claims: &claims, singles: &[(BYZANTINE_NODE, false)] };
+    let draft =
+        UniformDraft { signer, counter, quorum_set, claims: &claims, explicit_logs: &[(BYZANTINE_NODE, false)] };
     FOUNDING.sign_statement(&draft)
 }
 
@@ -375,8 +376,10 @@ fn last_vote_is_not_understated_when_its_block_is_damaged() {
         node.commit(0).unwrap();
         let statement = node.get_statements().get_statement(LATE, cowbridge_protocol::Scope::Primary);
         Some(
-            statement.filter(|statement| statement.has_stopped(BYZANTINE_NODE))?.find_single(BYZANTINE_NODE)?.claims
-                [VotePhase::Echoed as usize],
+            statement
+                .filter(|statement| statement.has_stopped(BYZANTINE_NODE))?
+                .find_explicit_claim(BYZANTINE_NODE)?
+                .claims[VotePhase::Echoed as usize],
         )
     };
     let last_votes = Vec::from_iter((0..2).filter_map(|_| commit_last_vote()));

@@ -146,8 +146,13 @@ fn deliver_false_accepts(cooperative: &mut Cooperative, branch: &Branch, signers
     let (quorum_set, mut claims) = (&QuorumSet::new_flat(3, VALIDATORS), [[None; 2]; SOURCE.to_index() + 1]);
     claims[SOURCE][1] = Some(branch.get_claim(branch.get_length()));
     for &signer in signers {
-        let statement =
-            FOUNDING.sign_statement(&UniformDraft { signer, counter: 1, quorum_set, claims: &claims, singles: &[] });
+        let statement = FOUNDING.sign_statement(&UniformDraft {
+            signer,
+            counter: 1,
+            quorum_set,
+            claims: &claims,
+            explicit_logs: &[],
+        });
         cooperative.machines[LATE].charger.get_node_mut().receive_statement(statement.as_bytes(), 0).unwrap();
     }
     deliver_branch(cooperative, branch);

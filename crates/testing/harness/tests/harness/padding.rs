@@ -77,7 +77,7 @@ fn padded_statements_take_a_bounded_share_of_a_window() {
         cooperative.gossip_among(&[0, 1, 2].map(ChargerId));
         let generate_claims =
             |log| [2, 1].map(|length| Some(Claim { length, hash: derive_key("log", length).derive("hash", &log) }));
-        let (claims, singles) = (
+        let (claims, explicit_logs) = (
             &Vec::from_iter((0..log_count).map(generate_claims)),
             &Vec::from_iter(ChargerId::range(0..log_count).map(|log| (log, false))),
         );
@@ -87,7 +87,7 @@ fn padded_statements_take_a_bounded_share_of_a_window() {
                 counter,
                 quorum_set,
                 claims,
-                singles,
+                explicit_logs,
             });
             upload_message(&mut cooperative, Message::Statement(statement.as_bytes().to_vec()));
             let byte_counts = [0, 1].map(ChargerId).map(|charger| cooperative.run_relay_contact(charger).byte_count);
@@ -136,7 +136,13 @@ fn relayed_statements_take_memory_in_proportion_to_the_roster() {
     cache.merge_interest(&Vec::from_iter(ChargerId::range(0..1_500).map(StatementPosition::request_signer)), 0);
     let claims = &[[Some(Claim { length: 1, hash: [0; 32] }); 2]; 270];
     for signer in ChargerId::range(0..1_500) {
-        cache.insert(&FOUNDING.sign_statement(&UniformDraft { signer, counter: 1, quorum_set, claims, singles: &[] }));
+        cache.insert(&FOUNDING.sign_statement(&UniformDraft {
+            signer,
+            counter: 1,
+            quorum_set,
+            claims,
+            explicit_logs: &[],
+        }));
     }
     for (log_count, expected_counts) in [(5_400, 1_500..1_501), (1_800, 500..1_000)] {
         let positions = cache.summarize(log_count, 60, &Salt::default());
@@ -160,7 +166,13 @@ fn statements_with_incompressible_lengths_take_a_bounded_share_of_a_window() {
         };
         let claims =
             &Vec::from_iter(ChargerId::range(0..if signer < ChargerId(10) { 1_800 } else { 1 }).map(generate_claims));
-        cache.insert(&FOUNDING.sign_statement(&UniformDraft { signer, counter: 1, quorum_set, claims, singles: &[] }));
+        cache.insert(&FOUNDING.sign_statement(&UniformDraft {
+            signer,
+            counter: 1,
+            quorum_set,
+            claims,
+            explicit_logs: &[],
+        }));
     }
     let (window_bytes, mut encoder) = (DEFAULT_WINDOW_BYTES as usize, StatementEncoder::default());
     let flight = cache.select_statement_batch(&positions, &Salt::default(), window_bytes);

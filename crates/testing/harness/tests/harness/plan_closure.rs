@@ -129,7 +129,7 @@ fn logs_that_cite_each_others_transfers_leave_a_closed_plan() {
     assert_eq!(transfer_in_partition_before_forced_closure(&[(SOURCE, DESTINATION), (DESTINATION, SOURCE)]), [1; 3]);
 }
 
-/// `stop_source` ends the good standing of [`SOURCE`] at the office, which then closes the plan without being forced.
+/// `stop_source` deactivates [`SOURCE`] at the office, which then closes the plan without being forced.
 fn spend_transfer_from_stopped_log(stop_source: impl FnOnce(&mut Cooperative)) -> [usize; 3] {
     let mut cooperative = Cooperative::new(&FOUNDING);
     publish_plan(&mut cooperative);
@@ -218,8 +218,8 @@ fn forge_finality(cooperative: &mut Cooperative, branch: &Branch, chargers: &[Ch
         let node = cooperative.machines[charger].charger.get_node_mut();
         node.receive_segments(&branch.encode()).unwrap();
         for &signer in &OLD[..3] {
-            let (counter, singles) = ((1 << 20) + branch.get_length(), &[(SOURCE, false)]);
-            let draft = UniformDraft { signer, counter, quorum_set, claims: &claims, singles };
+            let (counter, explicit_logs) = ((1 << 20) + branch.get_length(), &[(SOURCE, false)]);
+            let draft = UniformDraft { signer, counter, quorum_set, claims: &claims, explicit_logs };
             node.receive_statement(FOUNDING.sign_statement(&draft).as_bytes(), cooperative.time).unwrap();
         }
         node.commit(cooperative.time).unwrap();

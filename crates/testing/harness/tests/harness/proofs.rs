@@ -19,12 +19,13 @@ fn build_fork(log: ChargerId) -> [Branch; 2] {
     [first, second]
 }
 
-fn sign_statement(counter: u32, log: ChargerId, claims: [Option<Claim>; 2], is_single: bool) -> Arc<Statement> {
+fn sign_statement(counter: u32, log: ChargerId, claims: [Option<Claim>; 2], is_explicit: bool) -> Arc<Statement> {
     let mut all_claims = [[None; 2]; 4];
     all_claims[log] = claims;
-    let (singles, quorum_set) =
-        (Vec::from_iter(is_single.then_some((log, true))), &QuorumSet::new_flat(3, ChargerId::range(0..4)));
-    let draft = UniformDraft { signer: ChargerId(0), counter, quorum_set, claims: &all_claims, singles: &singles };
+    let (explicit_logs, quorum_set) =
+        (Vec::from_iter(is_explicit.then_some((log, true))), &QuorumSet::new_flat(3, ChargerId::range(0..4)));
+    let draft =
+        UniformDraft { signer: ChargerId(0), counter, quorum_set, claims: &all_claims, explicit_logs: &explicit_logs };
     Founding::get_default().sign_statement(&draft)
 }
 
@@ -96,7 +97,7 @@ fn conflicting_heads_receipts_and_statements_convict_their_signer() {
     assert_eq!(Proof::from_segments(first.get_tip_at(3), second.get_tip_at(6)), None);
     let votes = [(first.get_claim(4), false), (second.get_claim(6), true)];
     let [shorter, longer] =
-        votes.map(|(claim, is_single)| (sign_statement(1, ChargerId(3), [Some(claim), None], is_single), claim));
+        votes.map(|(claim, is_explicit)| (sign_statement(1, ChargerId(3), [Some(claim), None], is_explicit), claim));
     let reused = Proof::ReusedCounter(shorter.0.as_bytes().to_vec(), longer.0.as_bytes().to_vec());
     let [shorter, longer] =
         [shorter, longer].map(|(statement, claim)| attest(&statement, ChargerId(3), VotePhase::Echoed, claim).into());

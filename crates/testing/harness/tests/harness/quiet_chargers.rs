@@ -220,7 +220,7 @@ fn script_upload(
 }
 
 #[test]
-fn shortfall_is_transient_at_a_busy_charger_and_omits_closed_logs() {
+fn missing_data_report_is_transient_at_a_busy_charger_and_omits_closed_logs() {
     let mut cooperative = create_backlog(0);
     let [empty, complete] = [QUIET, SELLERS[0]].map(|charger| read_summary(&mut cooperative, charger));
     for (is_busy, is_closed, expected) in [(false, false, Some(false)), (true, false, Some(true)), (false, true, None)]

@@ -99,8 +99,8 @@ impl Run {
                 (self.choose_prefix(), claim_share / if phase == VotePhase::Accepted { 3.0 } else { 1.0 });
             self.random.random_bool(share).then(|| prefix.get_claim(prefix.get_length()))
         });
-        let [is_stopped, is_sealed, is_single] = [(); 3].map(|()| self.random.random_bool(0.7));
-        let logs = vec![LogClaims { log: FORKING_ORIGIN, claims, is_stopped, is_sealed, is_single }];
+        let [is_stopped, is_sealed, is_explicit] = [(); 3].map(|()| self.random.random_bool(0.7));
+        let logs = vec![LogClaims { log: FORKING_ORIGIN, claims, is_stopped, is_sealed, is_explicit }];
         self.statement_counter += 1;
         let (quorum_set, counter, time) =
             (&QuorumSet::new_flat(3, ChargerId::range(0..4)), self.statement_counter, self.cooperative.time);

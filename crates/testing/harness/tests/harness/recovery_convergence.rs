@@ -77,7 +77,7 @@ fn fast_quorum_converges_after_a_voter_loses_its_data_directory() {
         first.append_transfer(DriverId(0), OBSERVER, 5_000);
         second.append_filler(1, 0);
         let sign_claims = |counter, claims: &[_]| {
-            FOUNDING.sign_statement(&UniformDraft { signer: TAMPERED, counter, quorum_set, claims, singles: &[] })
+            FOUNDING.sign_statement(&UniformDraft { signer: TAMPERED, counter, quorum_set, claims, explicit_logs: &[] })
         };
         let empty_statement = sign_claims(2, &claims);
         claims[TAMPERED] = [Some(first.get_claim(1)), None];

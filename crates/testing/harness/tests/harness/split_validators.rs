@@ -144,7 +144,7 @@ impl Run {
             let branch = &forked.branches[first_branch ^ usize::from(random.random_bool(0.1))];
             let claims = forked.claim_shares.map(|share| random.random_bool(share).then(|| branch.get_claim(1)));
             let is_stopped = receiver.is_none() || random.random_bool(forked.stop_share);
-            LogClaims { log, claims, is_stopped, is_sealed: false, is_single: is_stopped || random.random() }
+            LogClaims { log, claims, is_stopped, is_sealed: false, is_explicit: is_stopped || random.random() }
         };
         self.logs.iter().map(choose_claims).collect()
     }

@@ -12,10 +12,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 /// `lengths` holds the voted and the accepted length of each log.
-fn sign_statement(validator_count: u32, lengths: &[[u32; 2]], singles: &[(ChargerId, bool)]) -> Arc<Statement> {
+fn sign_statement(validator_count: u32, lengths: &[[u32; 2]], explicit_logs: &[(ChargerId, bool)]) -> Arc<Statement> {
     let claims = Vec::from_iter(lengths.iter().map(|pair| pair.map(|length| Some(Claim { length, hash: [1; 32] }))));
     let quorum_set = &QuorumSet::new_flat(1, ChargerId::range(0..validator_count));
-    let draft = UniformDraft { signer: ChargerId(1), counter: 500, quorum_set, claims: &claims, singles };
+    let draft = UniformDraft { signer: ChargerId(1), counter: 500, quorum_set, claims: &claims, explicit_logs };
     Founding::get_default().sign_statement(&draft)
 }
 
@@ -40,9 +40,10 @@ fn flights_rebuild_the_signed_bytes() {
                         *length = length.saturating_add_signed(distance).min((1 << 30) - 1);
                     }
                 }
-                let singles = (0..lengths.len() as u32).filter(|_| random.random_bool(0.02)).map(|log| (log, true));
-                let singles = Vec::from_iter(singles.map(|(log, is_stopped)| (ChargerId(log), is_stopped)));
-                flight.push(sign_statement(random.random_range(1..=1 + seed as u32), &lengths, &singles));
+                let explicit_logs =
+                    (0..lengths.len() as u32).filter(|_| random.random_bool(0.02)).map(|log| (log, true));
+                let explicit_logs = Vec::from_iter(explicit_logs.map(|(log, is_stopped)| (ChargerId(log), is_stopped)));
+                flight.push(sign_statement(random.random_range(1..=1 + seed as u32), &lengths, &explicit_logs));
                 history.push(lengths);
             }
             let mut encoder = StatementEncoder::default();
@@ -66,8 +67,8 @@ fn flights_keep_every_phase_and_flag() {
                     .random_bool(share)
                     .then(|| Claim { length: random.random_range(1..9), hash: [random.random(); 32] })
             });
-            let [is_stopped, is_sealed, is_single] = random.random();
-            LogClaims { log, claims, is_stopped, is_sealed, is_single }
+            let [is_stopped, is_sealed, is_explicit] = random.random();
+            LogClaims { log, claims, is_stopped, is_sealed, is_explicit }
         }));
         let sections = vec![SectionDraft { quorum_set, logs: logs.clone() }];
         let draft = StatementDraft { counter, sections, ..StatementDraft::default() };
@@ -80,14 +81,17 @@ fn flights_keep_every_phase_and_flag() {
             decoder.decode_statement(&encoder.encode_with_density(statement, random.random()).unwrap()).unwrap();
         let decoded = Statement::decode(&bytes).unwrap();
         assert_eq!(bytes, statement.as_bytes());
-        for &LogClaims { log, claims, is_stopped, is_sealed, is_single } in logs {
+        for &LogClaims { log, claims, is_stopped, is_sealed, is_explicit } in logs {
             let accepted_length = claims[VotePhase::Accepted as usize].map_or(0, |claim| claim.length);
             let expected_claims = VotePhase::ALL.map(|phase| {
                 claims[phase as usize].filter(|claim| phase == VotePhase::Accepted || claim.length > accepted_length)
             });
             let expected_lengths = expected_claims.map(|claim| claim.map_or(0, |claim| claim.length));
             assert_eq!(VotePhase::ALL.map(|phase| decoded.get_length(log, phase)), expected_lengths);
-            assert_eq!(decoded.find_single(log).map(|single| single.claims), is_single.then_some(expected_claims));
+            assert_eq!(
+                decoded.find_explicit_claim(log).map(|explicit| explicit.claims),
+                is_explicit.then_some(expected_claims)
+            );
             assert_eq!((decoded.has_stopped(log), decoded.has_sealed(log)), (is_stopped, is_sealed));
         }
     }

@@ -28,7 +28,7 @@ fn statement_opens_to_exactly_the_claims_that_were_signed() {
             lengths.map(|length| (length > 0).then(|| Claim { length, hash: random.random() }))
         };
         let claims = Vec::from_iter((0..log_count).map(&mut generate_claims));
-        let singles = Vec::from_iter(
+        let explicit_logs = Vec::from_iter(
             (0..log_count).filter(|_| random.random_bool(0.1)).map(|log| (ChargerId(log), log % 2 == 0)),
         );
         let draft = UniformDraft {
@@ -36,17 +36,21 @@ fn statement_opens_to_exactly_the_claims_that_were_signed() {
             counter: random.random(),
             quorum_set,
             claims: &claims,
-            singles: &singles,
+            explicit_logs: &explicit_logs,
         };
         let mut bytes = Founding::get_default().sign_statement(&draft).as_bytes().to_vec();
         let statement = Statement::verify(directory, &bytes).unwrap();
         assert_eq!((statement.signer, statement.counter), (ChargerId(1), draft.counter));
         assert!(statement.list_sections().all(|section| section.decode_quorum_set().as_ref() == Ok(quorum_set)));
         assert!(
-            statement.list_singles().iter().map(|single| (single.log, statement.has_stopped(single.log))).eq(singles)
+            statement
+                .list_explicit_claims()
+                .iter()
+                .map(|explicit| (explicit.log, statement.has_stopped(explicit.log)))
+                .eq(explicit_logs)
         );
         for (log, phase) in ChargerId::range(0..log_count).flat_map(|log| VotePhase::ALL.map(|phase| (log, phase))) {
-            let is_digested = |log: &ChargerId| statement.find_single(*log).is_none();
+            let is_digested = |log: &ChargerId| statement.find_explicit_claim(*log).is_none();
             let group = statement.find_section(log).unwrap().0.list_logs();
             let get_claim = |log: ChargerId| *claims[log].get(phase as usize)?;
             let mut opening = Vec::from_iter(group.filter(is_digested).filter_map(get_claim).map(|claim| claim.hash));
@@ -114,7 +118,7 @@ fn summaries_keep_lengths_and_record_sets() {
 fn batch_gives_each_statement_its_own_verdict() {
     let (founding, quorum_set) = (Founding::get_default(), &QuorumSet::new_flat(3, ChargerId::range(0..4)));
     let sign_statement = |signer| {
-        let draft = UniformDraft::<2> { signer, counter: 7, quorum_set, claims: &[], singles: &[] };
+        let draft = UniformDraft::<2> { signer, counter: 7, quorum_set, claims: &[], explicit_logs: &[] };
         founding.sign_statement(&draft).as_bytes().to_vec()
     };
     // A shared cache would vouch for the valid statements.

@@ -102,8 +102,13 @@ fn office_books_no_reissued_credit_if_a_blocking_set_claims_the_other_branch() {
     assert_eq!(get_reissued_wh(&cooperative, SELLER), i64::from(OPENING_WH));
     let (quorum_set, mut claims) = (&QuorumSet::new_flat(3, ChargerId::range(3..7)), [[None; 2]; 8]);
     claims[SELLER] = [None, cooperative.machines[5].get_node().get_replica().get_final_claim(SELLER)];
-    let draft =
-        UniformDraft { signer: SELLER, counter: 1 << 20, quorum_set, claims: &claims, singles: &[(SELLER, true)] };
+    let draft = UniformDraft {
+        signer: SELLER,
+        counter: 1 << 20,
+        quorum_set,
+        claims: &claims,
+        explicit_logs: &[(SELLER, true)],
+    };
     let statement = cooperative.founding.sign_statement(&draft);
     for index in [3, 6] {
         let node = cooperative.machines[ChargerId(index)].charger.get_node_mut();

@@ -101,7 +101,7 @@ fn deliver_partial_statement(cooperative: &mut Cooperative, counter: u32) {
     let length = replica.get_held_length(ChargerId(1));
     let claims = [[None; 2], [None, replica.get_hash(ChargerId(1), length).map(|hash| Claim { length, hash })]];
     let quorum_set = &QuorumSet::new_flat(3, ChargerId::range(0..4));
-    let draft = UniformDraft { signer: SILENT, counter, quorum_set, claims: &claims, singles: &[] };
+    let draft = UniformDraft { signer: SILENT, counter, quorum_set, claims: &claims, explicit_logs: &[] };
     let statement = FOUNDING.sign_statement(&draft);
     let charger = &mut cooperative.machines[0].charger;
     let mut phone = ScriptedPhone::connect(&FOUNDING, charger, 2_000_000, cooperative.time).unwrap();

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::journal::{Journal, JournalCopy};
+use super::journal::{HostJournal, JournalCopy};
 use super::layout::FIRST_HOST;
 use super::office::{JournaledOffice, OfficeRequest};
 use super::wire::{Connector, read_frame, write_frame, write_value};
@@ -81,7 +81,7 @@ impl Collector {
 /// Streams a host's journal to the first host. Only durable bytes leave, so a power loss cannot make the copy diverge.
 pub(super) struct Uploader<'a> {
     pub host: usize,
-    pub journal: &'a Journal,
+    pub journal: &'a HostJournal,
     pub connector: Connector,
     pub collector_address: SocketAddr,
     pub copied_bytes: u64,

@@ -88,13 +88,13 @@ pub(super) fn get_unix_time_ms() -> u64 {
 }
 
 /// Entries gather in memory, and one fsync commits those of all threads.
-pub(super) struct Journal {
+pub(super) struct HostJournal {
     pending_bytes: Mutex<Vec<u8>>,
     /// Whenever this lock is free, the whole file is durable.
     disk: Mutex<FileDisk>,
 }
 
-impl Journal {
+impl HostJournal {
     /// Locks the journal of `host`, and removes a torn end.
     pub fn open(data_directory: &Path, host: usize) -> anyhow::Result<Self> {
         Ok(Self { pending_bytes: Mutex::default(), disk: open_journal_disk(data_directory, host)?.into() })

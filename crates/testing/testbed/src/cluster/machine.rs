@@ -22,7 +22,7 @@ use super::charger_process::{
     ChargerOptions, ChargerReport, DATA_DIRECTORY, ProcessUsage, SECURE_DIRECTORY, remove_directory,
 };
 use super::host::Input;
-use super::journal::{Entry, Journal};
+use super::journal::{Entry, HostJournal};
 use super::recorder::{DeferredRows, Recorder};
 use super::wire::{read_value, write_value};
 use crate::{DataDirectory, SiteEvent, World};
@@ -33,7 +33,7 @@ pub(super) struct Supervisor {
     /// One thread: a child gets its parent-death signal when the *thread* that spawned it ends.
     pub spawner: rayon::ThreadPool,
     pub recorder: Arc<Recorder>,
-    pub journal: Arc<Journal>,
+    pub journal: Arc<HostJournal>,
     pub inputs: Sender<Input>,
 }
 
@@ -162,7 +162,7 @@ fn start_process(options: &ChargerOptions, supervisor: &Supervisor) -> anyhow::R
 fn forward_reports(
     charger: ChargerId,
     mut reports: BufReader<ChildStdout>,
-    (journal, recorder): (&Journal, &Recorder),
+    (journal, recorder): (&HostJournal, &Recorder),
     inputs: &Sender<Input>,
 ) -> bool {
     let (mut metrics, mut is_crashing) = (Metrics::default(), false);

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Setup;
 use super::charger_process::{DATA_DIRECTORY, SECURE_DIRECTORY, open_disks, remove_directory};
-use super::journal::{Entry, Journal};
+use super::journal::{Entry, HostJournal};
 use super::machine::copy_directory;
 use crate::{OfficeClerk, World};
 
@@ -42,7 +42,7 @@ pub(super) struct JournaledOffice {
     /// The index of the fault that has restored the office last.
     restoring_fault: Option<usize>,
     journaled_topups: HashSet<usize>,
-    journal: Arc<Journal>,
+    journal: Arc<HostJournal>,
 }
 
 impl JournaledOffice {
@@ -50,7 +50,7 @@ impl JournaledOffice {
     pub fn open(
         directory: &Path,
         (world, scenario, setup): (&World, &Scenario, &Setup),
-        journal: Arc<Journal>,
+        journal: Arc<HostJournal>,
         entries: &[Entry],
     ) -> anyhow::Result<Self> {
         if entries.is_empty() {

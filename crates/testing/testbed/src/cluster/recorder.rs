@@ -9,7 +9,7 @@ use cowbridge_audit::{self as audit, Finality};
 use cowbridge_protocol::ChargerId;
 use parking_lot::Mutex;
 
-use super::journal::{Entry, Journal};
+use super::journal::{Entry, HostJournal};
 use crate::{Observation, ObservationScope};
 
 /// The pairs of a charger and a tampered log whose every step is journaled, and so survives a power loss of the host. Of
@@ -17,7 +17,7 @@ use crate::{Observation, ObservationScope};
 const MAX_LIVE_PAIR_COUNT: usize = 50_000;
 
 pub(super) struct Recorder {
-    journal: Arc<Journal>,
+    journal: Arc<HostJournal>,
     drain_midpoint_time: i64,
     /// One in this many pairs is journaled at every step.
     live_pair_stride: u32,
@@ -40,7 +40,7 @@ struct JournaledRows {
 pub(super) struct DeferredRows(BTreeMap<ChargerId, Finality>);
 
 impl Recorder {
-    pub fn new(journal: Arc<Journal>, scope: &ObservationScope, charger_count: usize) -> Self {
+    pub fn new(journal: Arc<HostJournal>, scope: &ObservationScope, charger_count: usize) -> Self {
         let pair_count = charger_count * scope.tampered_logs.len();
         Self {
             journal,
@@ -103,7 +103,7 @@ mod tests {
     #[test]
     fn journals_the_last_due_entry_of_each_pair_and_every_conflict_but_no_repetition() {
         let directory = tempfile::tempdir().unwrap();
-        let journal = Arc::new(Journal::open(directory.path(), 0).unwrap());
+        let journal = Arc::new(HostJournal::open(directory.path(), 0).unwrap());
         let mut scope = ObservationScope::new(&Scenario::default());
         (scope.tampered_logs, scope.drain_midpoint_time) = ([ChargerId(0)].into(), 100);
         let recorder = Recorder::new(journal.clone(), &scope, 10 * MAX_LIVE_PAIR_COUNT);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::journal::{Entry, Journal};
+use super::journal::{Entry, HostJournal};
 use crate::Sample;
 
 /// One bit per position in the finality sample.
@@ -17,11 +17,11 @@ pub(super) struct Samples {
     /// Ascending indexes of the sampled contacts.
     contact_indexes: Vec<usize>,
     samples: Mutex<Vec<Option<Sample>>>,
-    journal: Arc<Journal>,
+    journal: Arc<HostJournal>,
 }
 
 impl Samples {
-    pub fn new(contact_indexes: Vec<usize>, journal: Arc<Journal>, entries: &[Entry]) -> Self {
+    pub fn new(contact_indexes: Vec<usize>, journal: Arc<HostJournal>, entries: &[Entry]) -> Self {
         let mut samples = vec![None; contact_indexes.len()];
         for entry in entries {
             if let &Entry::Sampled { position, sample } = entry {

@@ -18,7 +18,7 @@ use rayon::prelude::*;
 use super::charger_process::{ChargerOptions, ProcessUsage};
 use super::collector::{Collector, Request};
 use super::host::Input;
-use super::journal::{Entry, FinalState, Journal, get_unix_time_ms, read_entries};
+use super::journal::{Entry, FinalState, HostJournal, get_unix_time_ms, read_entries};
 use super::layout::FIRST_HOST;
 use super::machine::{Machine, Supervisor};
 use super::office::{JournaledOffice, OfficeRequest};
@@ -61,7 +61,7 @@ pub(super) struct Parties<'a> {
     pub world: World,
     pub cache: Arc<SharedCache>,
     pub connector: Connector,
-    pub journal: Arc<Journal>,
+    pub journal: Arc<HostJournal>,
     pub samples: Samples,
     /// On the first host only.
     pub collector: Option<Arc<Collector>>,
@@ -83,7 +83,7 @@ impl<'a> Parties<'a> {
     ) -> anyhow::Result<(Self, Progress)> {
         let (host, host_count, directory) = (options.host_index, options.hosts.len(), &options.data_directory);
         let (run_id, scenario) = (outline.run_id, &outline.scenario);
-        let journal = Arc::new(Journal::open(directory, host)?);
+        let journal = Arc::new(HostJournal::open(directory, host)?);
         let mut entries = read_entries(directory, host)?;
         // An interrupted installation begins again.
         if !entries.iter().any(|entry| matches!(entry, Entry::Started { .. })) {

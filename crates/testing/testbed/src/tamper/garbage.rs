@@ -202,7 +202,7 @@ impl Garbler {
                     start: draw_extreme(rng),
                     entry_count: draw_extreme(rng),
                 };
-                summary.needs = (0..64).map(draw_need).collect();
+                summary.entry_requests = (0..64).map(draw_need).collect();
             }
         }
     }

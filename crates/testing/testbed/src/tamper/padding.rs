@@ -23,16 +23,16 @@ fn compute_padding_bytes(window_bytes: u32) -> usize {
 
 /// Lists logs singly, most of which do not exist, with heads that nobody signed.
 pub(super) fn sign_padded_statement(node: &Node, signer: ChargerId, window_bytes: u32, time: i64) -> Arc<Statement> {
-    let (directory, single_count) =
+    let (directory, explicit_claim_count) =
         (node.get_replica().get_directory(), compute_padding_bytes(window_bytes) / SINGLE_BYTES);
-    let mut claims = vec![[2, 1].map(|length| Some(Claim { length, hash: [1; 32] })); single_count];
+    let mut claims = vec![[2, 1].map(|length| Some(Claim { length, hash: [1; 32] })); explicit_claim_count];
     // A false head of its own log would convict the signer.
     claims.get_mut(signer.to_index()).into_iter().for_each(|own_claims| *own_claims = [None; 2]);
     let logs = ChargerId::enumerate(claims)
         .map(|(log, [echoed, accepted])| LogClaims {
             log,
             claims: [echoed, accepted, None, None],
-            is_single: true,
+            is_explicit: true,
             ..LogClaims::default()
         })
         .collect();

@@ -21,8 +21,9 @@ fn collect_conflicting_heads(node: &Node) -> BTreeMap<ChargerId, Vec<Claim>> {
         }
     }
     for (&log, claims) in &mut heads {
-        let singles = node.get_statements().list_statements().filter_map(|statement| statement.find_single(log));
-        claims.extend(singles.flat_map(|single| single.claims).flatten());
+        let explicit_claims =
+            node.get_statements().list_statements().filter_map(|statement| statement.find_explicit_claim(log));
+        claims.extend(explicit_claims.flat_map(|explicit| explicit.claims).flatten());
         claims.sort_unstable();
         claims.dedup();
     }

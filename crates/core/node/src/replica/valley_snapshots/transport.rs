@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, FileDigest, Hash, ReleasePiece, SnapshotDescriptor, ValleyIndex};
+use cowbridge_protocol::{ChargerId, DAY_S, FileDigest, Hash, ReleasePiece, SnapshotDescriptor, ValleyIndex};
 use cowbridge_storage::StorageError;
 use cowbridge_sync::{MissingPieces, SnapshotRequest};
 
@@ -11,7 +11,6 @@ use super::catalog::ValleyCatalog;
 use super::start_policy::STALE_AGE_ROUNDS;
 use crate::{Replica, ValleyState};
 
-const DAY_S: i64 = 86_400;
 /// After this many contacts without a piece, a charger takes the earlier entries too: nobody may have the snapshot.
 const MAX_WAITING_CONTACT_COUNT: u32 = 16;
 

@@ -309,7 +309,7 @@ impl Execution {
         let draft = FOUNDING.draft_certificate(PlanId::Founding, signers[0], &[(TAMPERED, branch.get_claim(1))]);
         node.receive_certificate(FOUNDING.sign_certificate(&draft, signers.clone()), time)?;
         for signer in signers {
-            let draft = UniformDraft { signer, counter: 1 << 20, quorum_set, claims: &claims, singles: &[] };
+            let draft = UniformDraft { signer, counter: 1 << 20, quorum_set, claims: &claims, explicit_logs: &[] };
             node.receive_statement(FOUNDING.sign_statement(&draft).as_bytes(), time)?;
         }
         node.commit(time)?;
@@ -348,7 +348,7 @@ impl Execution {
     }
 
     /// Stands for the planner, which does not run here. In a rollout, a log waits to start while its valley's published
-    /// plan has no quorum in good standing.
+    /// plan has no active quorum.
     fn publish_awaited_first_plan(&mut self, valley: usize) -> anyhow::Result<()> {
         let node = self.cooperative.office.get_node();
         let directory = node.get_replica().get_directory();

@@ -2,10 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cowbridge_protocol::DriverId;
+use cowbridge_protocol::{DAY_S, DriverId};
 use serde::{Deserialize, Serialize};
 
-const DAY_S: i64 = 86_400;
 const MAX_DAY_COUNT: i64 = 28;
 
 /// A member counts once a day, so that a few phones which are always online do not stand for all.

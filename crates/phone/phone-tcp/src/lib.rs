@@ -5,9 +5,8 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use cowbridge_phone::{Outcome, Phone, PhoneContact, PlugIn};
+use cowbridge_runtime::{CONTACT_TIMEOUT, Endpoint, Limits, LinkStatistics, TransportError, run_contact};
 use cowbridge_sync::{ContactError, Traffic};
-
-use crate::{CONTACT_TIMEOUT, Endpoint, Limits, LinkStatistics, TransportError, run_contact};
 
 #[derive(Debug, Default)]
 pub struct PlugInReport {

@@ -3,12 +3,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use cowbridge_protocol::{ChargerId, Directory};
+use cowbridge_protocol::{ChargerId, DAY_S, Directory};
 use serde::{Deserialize, Serialize};
 
 use super::ChargerActivity;
 
-const DAY_S: i64 = 86_400;
 /// A signature is overdue after this many of the charger's long gaps.
 const GAP_FACTOR: i64 = 3;
 const MAX_GAP_COUNT: usize = 16;

@@ -1,21 +1,21 @@
-//! The files that enter and leave a phone, as bytes.
+//! The files that people carry between the office, chargers and phones, as bytes.
 //!
 //! Layout: the line `cowbridge KIND VERSION`, then one checksummed frame with the value in postcard encoding. An
 //! answer has its last fields in a second frame.
+
+mod v1;
 
 use std::sync::Arc;
 
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{
-    DecodeError, Directory, Hash, Record, Roster, Signature, TopUpRequest, UnavailableChargers, VerifyError,
+    DecodeError, Directory, Hash, Record, Roster, Signature, Signed, TopUpRequest, UnavailableChargers, VerifyError,
     WalletUpdate,
 };
 use cowbridge_storage::frames::{FrameError, decode_frame, encode_frame};
 use cowbridge_storage::header::{HeaderError, MAX_HEADER_BYTES, check_header, format_header};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use crate::wallet::v1;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FileError {
@@ -47,6 +47,18 @@ pub trait PortableFile: Serialize + DeserializeOwned {
     fn decode_payload(_version: u16, payload: &[u8]) -> Result<Self, DecodeError> {
         decode(payload)
     }
+}
+
+/// A value whose file is a [`Signed`] one.
+pub trait SignedFileContent: Serialize + DeserializeOwned {
+    /// See [`PortableFile::KIND`].
+    const KIND: &'static str;
+    const VERSION: u16;
+}
+
+impl<T: SignedFileContent> PortableFile for Signed<T> {
+    const KIND: &'static str = T::KIND;
+    const VERSION: u16 = T::VERSION;
 }
 
 /// Returns the version of a file, and its frames.

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use cowbridge_fba::PlanConsent;
+use cowbridge_node::Replica;
 use cowbridge_protocol::{ChargerId, Directory, Scope};
 use cowbridge_sync::StatementCache;
 use serde::{Deserialize, Serialize};
 
 use super::timeouts::{TimeoutTable, Timeouts};
-use crate::Replica;
 
 /// After an outage of the office, all chargers but the first are overdue for a few contacts. That is no absence.
 const MIN_ABSENCE_S: i64 = 86_400;
@@ -145,18 +145,18 @@ impl ActivityTable {
 
     /// Returns whether charger `id` has a new signature, recent or not. `counter` is that of its newest statement.
     fn record_position(&mut self, id: ChargerId, counter: Option<u32>, replica: &Replica, time: i64) -> bool {
-        let (previous, log) = (self.rows.get(&id).copied(), replica.get_log(id));
+        let previous = self.rows.get(&id).copied();
         let old_position = previous.map_or((0, None), |activity| (activity.log_length, activity.statement_minute));
         let timeout_s = previous.map_or(0, |it| self.timeouts.find_timeout_s(id, &it, replica.get_directory(), time));
         let is_absent = previous.is_some_and(|activity| time - activity.signature_time > timeout_s);
         // Only a checked entry has a date. A repair can shorten the log, and a restart drops the statements.
-        let length = if is_absent { log.get_checked() } else { log.get_held() };
+        let length = if is_absent { replica.get_checked_length(id) } else { replica.get_held_length(id) };
         let (log_length, statement_minute) = (old_position.0.max(length), old_position.1.max(counter));
         if (log_length, statement_minute) == old_position {
             return false;
         }
         let minutes = [
-            (log_length > old_position.0).then(|| log.get_content().get_prefix().get_minute()),
+            replica.get_prefix(id).filter(|_| log_length > old_position.0).map(|prefix| prefix.get_minute()),
             statement_minute.filter(|_| statement_minute > old_position.1),
         ];
         let start_time = replica.get_directory().get_roster().start_time;

@@ -2,10 +2,9 @@
 
 use std::collections::VecDeque;
 
+use cowbridge_node::Replica;
 use cowbridge_protocol::ChargerId;
 use serde::{Deserialize, Serialize};
-
-use crate::Replica;
 
 const MIN_RUN_DURATION_S: i64 = 3_600;
 /// A run takes arrivals for this fraction of the oldest run's age, so a stall of a year needs about 120 runs.
@@ -20,26 +19,23 @@ struct ArrivalRun {
 
 /// Indexed by log. A log's runs ascend.
 #[derive(Default, Deserialize, Serialize)]
-pub(super) struct PendingEntries(Vec<VecDeque<ArrivalRun>>);
+pub(super) struct PendingArrivals(Vec<VecDeque<ArrivalRun>>);
 
-impl PendingEntries {
+impl PendingArrivals {
     pub fn record_arrivals(&mut self, replica: &Replica, time: i64) {
-        self.0.resize_with(replica.list_logs().len(), VecDeque::new);
-        for (runs, log) in self.0.iter_mut().zip(replica.list_logs()) {
+        self.0.resize_with(replica.list_log_ids().len(), VecDeque::new);
+        for (runs, log) in self.0.iter_mut().zip(replica.list_log_ids()) {
+            let (held_length, final_length) = (replica.get_held_length(log), replica.get_final_length(log));
             // A repair can shorten the log, and the clock can be set back.
             runs.retain_mut(|run| {
-                (run.end, run.start_time) = (run.end.min(log.get_held()), run.start_time.min(time));
-                run.end > log.get_finalized()
+                (run.end, run.start_time) = (run.end.min(held_length), run.start_time.min(time));
+                run.end > final_length
             });
             let oldest_age_s = runs.front().map_or(0, |run| time - run.start_time);
             let run_duration_s = MIN_RUN_DURATION_S.max(oldest_age_s / RUN_DURATION_DIVISOR);
             match runs.back_mut() {
-                Some(run) if run.end == log.get_held() || time - run.start_time < run_duration_s => {
-                    run.end = log.get_held()
-                }
-                _ if log.get_held() > log.get_finalized() => {
-                    runs.push_back(ArrivalRun { end: log.get_held(), start_time: time })
-                }
+                Some(run) if run.end == held_length || time - run.start_time < run_duration_s => run.end = held_length,
+                _ if held_length > final_length => runs.push_back(ArrivalRun { end: held_length, start_time: time }),
                 _ => {}
             }
         }
