@@ -1,9 +1,10 @@
 import { useSignal } from "@preact/signals";
 import { Download } from "lucide-preact";
-import type { VNode } from "preact";
+import type { ComponentChildren, VNode } from "preact";
 import { downloadBackup } from "../files";
+import { formatTime } from "../format";
 import { translate } from "../languages";
-import { refreshSnapshot, snapshot, worker } from "../state";
+import { profile, refreshSnapshot, snapshot, worker } from "../state";
 import { useAction } from "./action";
 
 /** Downloads a backup, which counts as saved only once the driver has seen the file. */
@@ -28,5 +29,22 @@ export function BackupButton({ isPrimary = false }: { isPrimary?: boolean }): VN
         </>
       )}
     </>
+  );
+}
+
+/** The card with the backup button and the time of the last backup. `children` say why to make one. */
+export function BackupSection({ children }: { children: ComponentChildren }): VNode {
+  const { backupTime } = profile.value;
+  return (
+    <section class="card padded">
+      <h2>{translate("account-backup")}</h2>
+      {children}
+      <BackupButton isPrimary />
+      <p class="hint">
+        {backupTime
+          ? translate("account-backup-time", { time: formatTime(backupTime) })
+          : translate("account-no-backup")}
+      </p>
+    </section>
   );
 }

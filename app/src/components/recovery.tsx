@@ -8,6 +8,7 @@ import { translate } from "../languages";
 import { isRecoveryCodeExpired, revokeOtherPhones } from "../membership";
 import { profile, updateProfile } from "../state";
 import { useAction } from "./action";
+import { CodeInput } from "./code-input";
 import { Notice } from "./layout";
 
 /** `RECOVERY_DURATION_S` in `crates/phone/phone`. */
@@ -51,16 +52,7 @@ export function RecoveryCodeInput({ code }: { code: Signal<string> }): VNode {
   return (
     <>
       <label for={inputId}>{translate("recovery-code")}</label>
-      <input
-        id={inputId}
-        class="code"
-        autocomplete="off"
-        autocapitalize="characters"
-        spellcheck={false}
-        placeholder="XXXX-XXXX-XXXX-XXXX"
-        value={code}
-        onInput={(event) => (code.value = event.currentTarget.value)}
-      />
+      <CodeInput id={inputId} code={code} groupCount={4} />
     </>
   );
 }

@@ -3,19 +3,19 @@ import type { VNode } from "preact";
 import { useEffect } from "preact/hooks";
 import { LanguageSetting } from "../components/language";
 import { useAction } from "../components/action";
-import { BackupButton } from "../components/backup";
+import { BackupSection } from "../components/backup";
 import { Label, LinkRow, Notice, Screen } from "../components/layout";
 import { OfficeContact } from "../components/notices";
 import { OtherPhonesNotice, RevokeButton } from "../components/recovery";
 import { ReserveSetting } from "../components/reserve";
-import { formatTime, joinDetails } from "../format";
+import { joinDetails } from "../format";
 import { translate } from "../languages";
 import { requestPersistence } from "../membership";
 import { getCharger, profile, updateProfile, wallet } from "../state";
 import { RevocationDetails } from "./revoked";
 
 export function AccountScreen(): VNode {
-  const { account, backupTime, isRevoked, otherPhones, carriedContactCount, isOfficeRelayDisabled } = profile.value;
+  const { account, isRevoked, otherPhones, carriedContactCount, isOfficeRelayDisabled } = profile.value;
   const toggleRelay = useAction(() => updateProfile({ isOfficeRelayDisabled: !isOfficeRelayDisabled }));
   const isPersistent = useSignal(true);
   useEffect(() => void requestPersistence().then((isGranted) => (isPersistent.value = isGranted)), [isPersistent]);
@@ -51,17 +51,10 @@ export function AccountScreen(): VNode {
         />
       </ul>
       <ReserveSetting />
-      <section class="card padded">
-        <h2>{translate("account-backup")}</h2>
+      <BackupSection>
         <p>{translate("account-backup-hint")}</p>
         {!isPersistent.value && <Notice kind="warning">{translate("account-not-persistent")}</Notice>}
-        <BackupButton isPrimary />
-        <p class="hint">
-          {backupTime
-            ? translate("account-backup-time", { time: formatTime(backupTime) })
-            : translate("account-no-backup")}
-        </p>
-      </section>
+      </BackupSection>
       {otherPhones === "revoked" && <OtherPhonesNotice />}
       <section class="card padded">
         <h2>{translate("account-lost")}</h2>

@@ -5,6 +5,7 @@ import { ScanLine } from "lucide-preact";
 import type { VNode } from "preact";
 import { LanguageSetting } from "../components/language";
 import { useAction } from "../components/action";
+import { CodeInput } from "../components/code-input";
 import { Notice, Screen } from "../components/layout";
 import { VoucherNotice } from "../components/vouchers";
 import { isIosBrowserTab } from "../installation";
@@ -40,17 +41,7 @@ export function VoucherScreen(): VNode {
       <form onSubmit={add.start}>
         <div class="card padded">
           <label for="voucher-code">{translate("voucher-code")}</label>
-          <input
-            id="voucher-code"
-            class="code"
-            required
-            autocomplete="off"
-            autocapitalize="characters"
-            spellcheck={false}
-            placeholder="XXXX-XXXX-XXXX-XXXX-XXXX"
-            value={code}
-            onInput={(event) => (code.value = event.currentTarget.value)}
-          />
+          <CodeInput id="voucher-code" code={code} groupCount={5} isRequired />
         </div>
         {add.errorNotice}
         <button class="primary" disabled={add.isRunning}>

@@ -4,6 +4,7 @@ import { useSignal } from "@preact/signals";
 import type { VNode } from "preact";
 import { LanguageSetting } from "../components/language";
 import { useAction } from "../components/action";
+import { CodeInput } from "../components/code-input";
 import { Notice, Screen } from "../components/layout";
 import { OfficeContact } from "../components/notices";
 import { isIosBrowserTab } from "../installation";
@@ -55,17 +56,7 @@ export function WelcomeScreen(): VNode {
       <form onSubmit={join.start}>
         <div class="card padded">
           <label for="code">{translate("welcome-code")}</label>
-          <input
-            id="code"
-            class="code"
-            required
-            autocomplete="off"
-            autocapitalize="characters"
-            spellcheck={false}
-            placeholder="XXXX-XXXX-XXXX-XXXX"
-            value={code}
-            onInput={(event) => (code.value = event.currentTarget.value)}
-          />
+          <CodeInput id="code" code={code} groupCount={4} isRequired />
           <p class="hint">{translate("welcome-code-hint")}</p>
         </div>
         {join.errorNotice}
