@@ -69,7 +69,7 @@ The review's table is applied, with the variables, files and comments that follo
 
 `ContactError::UnexpectedMessage` names the phase and the message, and `HaltCause` the log and the lengths.
 
-**Kept.** The salt label `"shortfall"`, which selects a report, and "shortfall" for missing money or energy. `PlanOutlook`, which the bindings export. The `is_old` that mean an age. "In good standing" in messages to the treasurer.
+**Kept.** The salt label `"shortfall"`, which selects a report, and "shortfall" for missing money or energy. `PlanOutlook`, which the bindings export. The `is_old` that mean an age. "In good standing" in messages to the treasurer. `maximum_power_w` and its siblings, which are keys of `charger.toml`. The harness's `courier`, which the glossary defines.
 
 ## Check
 

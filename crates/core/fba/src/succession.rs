@@ -121,7 +121,7 @@ impl Succession {
         &self.plans[self.plans.len() - 1]
     }
 
-    /// Returns the greatest length that the node may back on a tentative phase, once `final_length` entries are final
+    /// Returns the greatest length that the node may back in a tentative phase, once `final_length` entries are final
     /// at it.
     pub fn find_vote_limit(&self, terms: Terms, final_length: u32) -> u32 {
         let (plan, range) = terms.find_term(final_length);

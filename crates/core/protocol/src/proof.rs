@@ -21,7 +21,7 @@ const MAX_SEALED_RECEIPT_BYTES: usize = 256;
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Role {
     Origin,
-    /// A claim on a releasable phase has its statement's accepted length. Only a further accept can release it.
+    /// A claim in a releasable phase has its statement's accepted length. Only a further accept can release it.
     Voter(VotePhase, Option<u32>),
 }
 

@@ -9,7 +9,7 @@ use super::verification::Verification;
 use crate::Replica;
 use crate::replica::{LANE_COUNT, Lanes, keep_lengths_above};
 
-/// The last statement verified on one phase of one batch.
+/// The last statement verified in one phase of one batch.
 struct DigestWitness {
     phase: VotePhase,
     batch: u16,
