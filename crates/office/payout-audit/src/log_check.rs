@@ -108,8 +108,10 @@ impl<'c, 'a> LogCheck<'c, 'a> {
         index: Option<usize>,
         describe: impl FnOnce() -> String,
     ) -> &mut (Item, Option<i128>) {
+        // A session of a damaged or forged file can name any index.
+        let index = index.filter(|&index| index < self.log.shares.len());
         self.items.entry((kind, index)).or_insert_with(|| {
-            let share = index.and_then(|index| self.log.shares.get(index));
+            let share = index.map(|index| &self.log.shares[index]);
             let host = share.or(self.log.shares.last()).and_then(|share| share.recipient.clone());
             let item = Item::new(kind, share.map(|share| share.period), describe());
             (Item { host, charger: Some(self.name.clone()), ..item }, None)
