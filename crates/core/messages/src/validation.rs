@@ -76,6 +76,21 @@ fn describe_position(text: &str, offset: usize) -> String {
     format!("line {line_number}, message {}", first_line.split([' ', '=']).next().unwrap_or_default())
 }
 
+/// The parser panics if a multi-byte character ends an incomplete escape sequence.
+fn check_unicode_escapes(text: &str) -> anyhow::Result<()> {
+    for (prefix, digit_count) in [("\\u", 4), ("\\U", 6)] {
+        for (offset, _) in text.match_indices(prefix) {
+            let mut digits = text.bytes().skip(offset + prefix.len()).take(digit_count);
+            ensure!(
+                digits.find(|byte| !byte.is_ascii_hexdigit()).is_none_or(|byte| byte.is_ascii()),
+                "{}: {prefix} needs {digit_count} hexadecimal digits",
+                describe_position(text, offset)
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Returns the IDs of the messages in `text`. An error names the line and the message.
 pub fn check_messages(text: &str) -> anyhow::Result<BTreeSet<&str>> {
     let mut depth = 0_usize;
@@ -87,6 +102,7 @@ pub fn check_messages(text: &str) -> anyhow::Result<BTreeSet<&str>> {
             describe_position(text, offset)
         );
     }
+    check_unicode_escapes(text)?;
     let resource = parse_runtime(text).map_err(|(_, errors)| {
         let offset = errors[0].slice.as_ref().unwrap_or(&errors[0].pos).start;
         anyhow!("{}: {}", describe_position(text, offset), errors[0])

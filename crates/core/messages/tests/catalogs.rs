@@ -45,7 +45,7 @@ fn a_file_overrides_messages_and_falls_back_for_the_others() {
 #[test]
 fn an_error_names_the_file_the_line_and_the_message() {
     let nested = format!("column-amount = {}", "{".repeat(100_000));
-    let cases: [(&[u8], &str); 8] = [
+    let cases: [(&[u8], &str); 9] = [
         (b"column-amount = { $amount\ncolumn-net = Net", "line 2, message column-amount: "),
         (
             b"column-amount = { $amount }",
@@ -60,6 +60,7 @@ fn an_error_names_the_file_the_line_and_the_message() {
         (b"column-amount = { column-amount }", "line 2, message column-amount: braces may hold"),
         (b"column-amount = \xe8", "line 2 is not UTF-8"),
         (nested.as_bytes(), "line 2, message column-amount: over 32 brackets"),
+        (r#"column-amount = { "\u0è" }"#.as_bytes(), r"line 2, message column-amount: \u needs 4 hexadecimal digits"),
     ];
     for (line, expected) in cases {
         let error = read_catalog("rm.ftl", &[b"column-date = Data\n", line].concat()).err().unwrap();
