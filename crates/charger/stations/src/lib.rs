@@ -43,6 +43,7 @@ pub use connectors::ConnectorState;
 pub use frame::{FrameError, Version};
 pub use ledger::{Close, OpenSession, SessionLedger};
 pub use maintenance::{MaintenanceError, MaintenanceHandle, MaintenanceRequest, MaintenanceResult};
+pub use message_reader::MessageReader;
 pub use server::{Server, ServerError, StatusHandle};
 pub use signed_values::SignedValue;
 pub use simulated_station::{SimulatedStation, SimulationError};

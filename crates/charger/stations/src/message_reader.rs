@@ -16,7 +16,7 @@ const MAX_MESSAGE_BYTES: usize = 64 << 20;
 const MAX_CONTROL_BYTES: u64 = 125;
 
 #[derive(Default)]
-pub(crate) struct MessageReader {
+pub struct MessageReader {
     /// The received part of the next frame's header.
     header_bytes: Vec<u8>,
     frame: Option<PartialFrame>,

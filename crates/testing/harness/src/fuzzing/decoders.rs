@@ -16,7 +16,9 @@ use crate::Founding;
 
 /// Applies the entries between 0xff bytes to one log per format. A rejected entry must change nothing.
 pub fn fuzz_entry(bytes: &[u8]) {
-    [LedgerFormat::BASE, LedgerFormat::VERSION_3].into_iter().for_each(|format| apply_entries(bytes, format));
+    for format in [LedgerFormat::BASE, LedgerFormat::VERSION_3, LedgerFormat::VERSION_4] {
+        apply_entries(bytes, format);
+    }
 }
 
 fn apply_entries(bytes: &[u8], format: LedgerFormat) {

@@ -1,48 +1,35 @@
 //! The fuzz targets on seeded random input. `fuzz/` runs the same functions with coverage guidance.
 
+use cowbridge_harness::fuzzing::run_on_random_bytes;
 use cowbridge_harness::{Cooperative, ScriptedPhone, fuzzing};
 use cowbridge_protocol::ChargerId;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-
-/// Small bytes are frequent, because they are the valid tags, counts and indexes.
-fn run_seeds(target: fn(&[u8]), seed_count: u64, max_length: usize) {
-    for seed in 0..seed_count {
-        let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let (length, small_share) = (random.random_range(0..=max_length), random.random());
-        let generate_byte =
-            |_| if random.random_bool(small_share) { random.random_range(0..5) } else { random.random() };
-        let bytes = Vec::from_iter((0..length).map(generate_byte));
-        assert!(std::panic::catch_unwind(|| target(&bytes)).is_ok(), "seed={seed}");
-    }
-}
 
 #[test]
 fn decoders_survive_random_bytes() {
     for target in [fuzzing::fuzz_entry, fuzzing::fuzz_segments, fuzzing::fuzz_statement, fuzzing::fuzz_message] {
-        run_seeds(target, 5_000, 150);
+        run_on_random_bytes(target, 5_000, 150);
     }
 }
 
 #[test]
 fn charger_keeps_its_promises_to_hostile_phones() {
-    run_seeds(fuzzing::fuzz_charger_contact, 400, 1_500);
+    run_on_random_bytes(fuzzing::fuzz_charger_contact, 400, 1_500);
 }
 
 #[test]
 fn phone_keeps_its_promises_to_tampered_chargers() {
-    run_seeds(fuzzing::fuzz_phone_contact, 400, 1_500);
+    run_on_random_bytes(fuzzing::fuzz_phone_contact, 400, 1_500);
 }
 
 #[test]
 fn hostile_release_messages_do_not_delay_the_published_release() {
-    run_seeds(fuzzing::fuzz_release_contact, 300, 400);
+    run_on_random_bytes(fuzzing::fuzz_release_contact, 300, 400);
 }
 
 #[test]
 fn odd_signed_tariffs_cost_no_more_than_the_phone_has_shown() {
-    run_seeds(fuzzing::fuzz_tariff_records, 200, 600);
+    run_on_random_bytes(fuzzing::fuzz_tariff_records, 200, 600);
 }
 
 #[test]
