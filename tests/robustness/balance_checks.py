@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from decimal import Decimal
 from fractions import Fraction
 
-from history import FORKED_CHARGER, PAYOUT_MINOR_PER_KWH, PRICE_MINOR_PER_KWH, STOPPED_CHARGERS, History, Ledger
+from history import PAYOUT_MINOR_PER_KWH, PRICE_MINOR_PER_KWH, STOPPED_CHARGERS, History, Ledger
 from promise_checks import Check, get_reference_ledger, sum_advances, sum_booked_spending, sum_caps
 
 
@@ -67,9 +67,10 @@ def check_member_money(history: History) -> Iterator[str]:
 def check_payouts(history: History) -> Iterator[str]:
     """Each host is owed the payout for the final sales of its charger, and only the forked charger's is withheld."""
     payouts = {payout["charger"]: payout for payout in history.final_payouts}
+    forked_chargers = [target for kind, target in history.faults if kind == "fork"]
     for charger, rows in get_reference_ledger(history).items():
         payout, sold_wh = payouts[charger], sum(row.debit_wh for row in rows)
-        withheld_wh = sold_wh if charger == FORKED_CHARGER else 0
+        withheld_wh = sold_wh if charger in forked_chargers else 0
         for field, energy_wh in [("withheld_minor", withheld_wh), ("payable_minor", sold_wh - withheld_wh)]:
             if abs(payout[field] - Fraction(energy_wh * PAYOUT_MINOR_PER_KWH, 1_000)) >= 1:
                 yield f"{field} of {payout} does not match {energy_wh=}"

@@ -1,21 +1,27 @@
 """Upgrades a cooperative under load: the office, then chargers and phones in a random order, then the ledger format.
 
+With --by-phone, most chargers keep their package, and install the new executable as a release that the phones carry.
 Every purchase must get its full amount, and every receipt must be final afterwards. The exit code is 1 otherwise.
 """
 
 import argparse
 import json
 import re
+import socket
+import subprocess
 import sys
 import tempfile
+import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import promise_checks as checks
-from deployment import ANY_PORT, Deployment
-from history import CHARGERS, FORKED_CHARGER, OFFICE, History, Purchase
+from balance_checks import BALANCE_CHECKS
+from carried_release import RELEASE_FILE, RELEASE_KEYS_FILE, UpdatingServer, create_signed_release
+from deployment import ANY_PORT, TIMEOUT_S, Deployment
+from history import CHARGERS, FORKED_CHARGER, OFFICE, OPEN_SESSION_CHARGER, History, Purchase
 from load_run import DRIVER_COUNT, STEPS_PER_FAULT, LoadRun
 from phone_client import Phone
 
@@ -26,6 +32,10 @@ PLAN = {"Upper": {"threshold": 4, "validators": CHARGERS, "innerQuorumSets": []}
 MIN_CREDIT_WH = 60_000
 # Only ends a run in which the reports never reach the office.
 MAX_ACTIVATION_ATTEMPT_COUNT = 50
+# Likewise, for a run in which a wave never ends.
+MAX_INSTALLATION_ATTEMPT_COUNT = 200
+# The charger with open sessions is never idle, so its trial would start only after a day.
+CARRIED_CHARGERS = [name for name in CHARGERS if name != OPEN_SESSION_CHARGER]
 
 
 class MixedDeployment(Deployment):
@@ -36,6 +46,8 @@ class MixedDeployment(Deployment):
         self.old_executable = old_executable
         self.idle_charger_count = idle_charger_count
         self.upgraded: set[str] = set()
+        # The chargers whose old package has started a carried release.
+        self.installed: set[str] = set()
         self.sale_counts: Counter[str] = Counter()
 
     def start_servers(self) -> None:
@@ -49,7 +61,7 @@ class MixedDeployment(Deployment):
         return self.executable if (match[1] if match else OFFICE) in self.upgraded else self.old_executable
 
     def get_release(self, name: str) -> str:
-        return "new" if name in self.upgraded else "old"
+        return "new" if name in self.upgraded | self.installed else "old"
 
 
 class FundedPhone(Phone):
@@ -103,13 +115,8 @@ class RollingUpgrade(LoadRun):
         self.clients.append(self.executor.submit(self.observe_servers))
 
     def inject_faults(self) -> None:
-        parties = [*CHARGERS, *(phone.name for phone in self.phones)]
-        self.random.shuffle(parties)
-        print("Order:", OFFICE, *parties)
         self.wait_for_steps(4 * STEPS_PER_FAULT)
-        for name in [OFFICE, *parties]:
-            self.upgrade_party(name)
-            self.wait_for_steps(2 * STEPS_PER_FAULT)
+        self.upgrade_parties()
         self.activate_format()
         self.wait_for_steps(4 * STEPS_PER_FAULT)
         # The planner needs a week of sessions.
@@ -120,6 +127,14 @@ class RollingUpgrade(LoadRun):
 
     def inject_late_faults(self) -> None:
         """The restarts are the only faults."""
+
+    def upgrade_parties(self) -> None:
+        parties = [*CHARGERS, *(phone.name for phone in self.phones)]
+        self.random.shuffle(parties)
+        print("Order:", OFFICE, *parties)
+        for name in [OFFICE, *parties]:
+            self.upgrade_party(name)
+            self.wait_for_steps(2 * STEPS_PER_FAULT)
 
     def upgrade_party(self, name: str) -> None:
         self.deployment.record_fault("upgrade", name)
@@ -145,6 +160,80 @@ class RollingUpgrade(LoadRun):
         super().record_final_state()
         self.history.final_statuses[FORKED_CHARGER] = self.deployment.record_status(FORKED_CHARGER)
         self.history.final_ledgers[FORKED_CHARGER] = self.deployment.record_export(FORKED_CHARGER) or {}
+        self.history.final_fleet = self.deployment.run_office("fleet")
+
+
+class RestartingServer(UpdatingServer):
+    def open_connection(self) -> socket.socket | None:
+        """Wait for the end of a restart that the charger has begun by itself."""
+        deadline = time.monotonic() + TIMEOUT_S
+        while True:
+            try:
+                return super().open_connection()
+            except ConnectionRefusedError:
+                assert time.monotonic() < deadline, f"{self.name} has not listened for timeout_s={TIMEOUT_S}"
+                time.sleep(0.01)
+
+
+class CarriedUpgrade(RollingUpgrade):
+    """Half of the phones keep the old release until the format is active, so both releases carry the file."""
+
+    def __init__(self, deployment: MixedDeployment, seed: int) -> None:
+        super().__init__(deployment, seed)
+        self.servers = [RestartingServer(deployment, name) for name in CARRIED_CHARGERS]
+        # An executable with debug information exceeds the limits of a release.
+        paths = [str(deployment.directory / name) for name in ["cowbridge-old", "cowbridge-new"]]
+        for path, executable in zip(paths, [deployment.old_executable, deployment.executable], strict=True):
+            subprocess.run(["strip", "-o", path, executable], check=True)
+        deployment.old_executable, deployment.executable = paths
+        self.version = subprocess.check_output([deployment.executable, "--version"], text=True).split()[-1]
+        create_signed_release(deployment, deployment.executable, self.version, f"--base={deployment.old_executable}")
+
+    def create_phones(self) -> None:
+        for server in self.servers:
+            self.deployment.servers[server.name].kill_process()
+            self.deployment.servers[server.name] = server
+            path = server.directory / "charger.toml"
+            path.write_text(path.read_text().replace(ANY_PORT, server.listen_address))
+            server.install_release_keys()
+            server.shorten_trial()
+            server.start_process()
+        super().create_phones()
+
+    def upgrade_parties(self) -> None:
+        for name in [OFFICE, OPEN_SESSION_CHARGER, *(phone.name for phone in self.phones[::2])]:
+            self.upgrade_party(name)
+        self.deployment.require_command("office", "publish-release", RELEASE_FILE, f"--keys={RELEASE_KEYS_FILE}")
+        while len(self.mixed_deployment.installed) < len(self.servers):
+            self.wait_for_installation()
+        print(f"Installed by phone: release {self.version} at", *sorted(self.mixed_deployment.installed))
+
+    def wait_for_installation(self) -> None:
+        """Return once one more charger has passed its trial."""
+        installed = self.mixed_deployment.installed
+        for _ in range(MAX_INSTALLATION_ATTEMPT_COUNT):
+            self.wait_for_steps(STEPS_PER_FAULT)
+            statuses = {name: self.deployment.record_status(name) for name in CARRIED_CHARGERS if name not in installed}
+            if names := [name for name, status in statuses.items() if self.runs_release(status)]:
+                return installed.update(names)
+        updates = {name: status and status["update"] for name, status in statuses.items()}
+        raise AssertionError(f"no further charger installs version={self.version}: {updates}")
+
+    def runs_release(self, status: Any) -> bool:
+        return bool(status and status["is_running"] and status["software_version"] == self.version)
+
+    def inject_late_faults(self) -> None:
+        """Each old package must start the carried release again, on stores of the new format."""
+        for server in self.servers:
+            self.deployment.record_fault("kill", server.name)
+            with server.lock_directory():
+                server.kill_process()
+                server.start_process()
+            assert self.runs_release(status := self.deployment.record_status(server.name)), status
+            self.wait_for_steps(STEPS_PER_FAULT)
+        for phone in self.phones[1::2]:
+            self.upgrade_party(phone.name)
+        self.wait_for_steps(2 * STEPS_PER_FAULT)
 
 
 def check_every_sale_succeeds(history: History) -> Iterator[str]:
@@ -159,11 +248,18 @@ def check_everything_is_final(history: History) -> Iterator[str]:
             yield f"{name} ends with {status}"
 
 
+def check_format_is_active(history: History) -> Iterator[str]:
+    for name, status in history.final_statuses.items():
+        if status["active_format"] != history.final_fleet["active_format"]:
+            yield f"{name} has not activated the office's format: {status}"
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_executable", type=Path)
     parser.add_argument("new_executable", type=Path)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--by-phone", action="store_true", help="the new executable must have a later version")
     parser.add_argument("--idle-chargers", type=int, default=0, help="that never run; 27 make the contacts use digests")
     parser.add_argument("--output-directory", type=Path, help="a new directory with a short path, for disks and logs")
     options = parser.parse_args()
@@ -172,9 +268,10 @@ def main() -> int:
         directory.mkdir()
         old_executable, new_executable = options.old_executable.resolve(), options.new_executable.resolve()
         deployment = MixedDeployment(str(old_executable), str(new_executable), directory, options.idle_chargers)
-        RollingUpgrade(deployment, options.seed).execute_phases()
+        (CarriedUpgrade if options.by_phone else RollingUpgrade)(deployment, options.seed).execute_phases()
     history = deployment.history
-    all_checks = {*checks.CHECKS, check_every_sale_succeeds, check_everything_is_final}
+    upgrade_checks = [check_every_sale_succeeds, check_everything_is_final, check_format_is_active]
+    all_checks = {*checks.CHECKS, *BALANCE_CHECKS, *upgrade_checks}
     violations = [item for check in all_checks - {checks.check_only_fork_is_convicted} for item in check(history)]
     operations = Counter(row.operation for rows in checks.get_reference_ledger(history).values() for row in rows)
     print(f"Sales: {dict(deployment.sale_counts)}")
