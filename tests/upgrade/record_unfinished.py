@@ -1,16 +1,13 @@
 """Stops a cooperative in the middle of everything, and archives its files. `scripts/record-release` runs this."""
 
-import argparse
 import json
 import shutil
-import subprocess
-import tempfile
 import time
 from dataclasses import asdict
 from datetime import date, timedelta
-from pathlib import Path
 
 from cooperative import ANY_PORT, STATION_PASSWORD, Cooperative
+from recording import record_cooperative
 from station import Station, Transaction
 
 
@@ -89,23 +86,5 @@ def run_until_upgrade(cooperative: Cooperative) -> None:
     cooperative.write_file("state.json", json.dumps(state))
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("executable", type=Path)
-    parser.add_argument("archive", type=Path)
-    arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
-        cooperative = Cooperative(str(arguments.executable.resolve()), Path(directory))
-        try:
-            run_until_upgrade(cooperative)
-        finally:
-            for name in list(cooperative.processes):
-                cooperative.stop_process(name)
-        options = ["--create", "--gzip", "--owner=0", "--group=0", "--exclude=*.log", "--warning=no-file-ignored"]
-        # A charger with a binding would refuse to run from the extracted copy.
-        options.append("--exclude=binding")
-        subprocess.run(["tar", *options, "--file", arguments.archive.resolve(), "."], cwd=directory, check=True)
-
-
 if __name__ == "__main__":
-    main()
+    record_cooperative(run_until_upgrade)

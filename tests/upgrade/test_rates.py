@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 from fake_clock import shift_clock
-from test_upgrade import ARCHIVES, RecordedCooperative
+from recording import RecordedCooperative
+from test_upgrade import ARCHIVES
 
 pytest_plugins = ["office_fixtures"]
 

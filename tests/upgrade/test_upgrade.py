@@ -2,55 +2,25 @@
 
 import json
 import sqlite3
-import subprocess
-import tempfile
-import time
 import tomllib
 from collections.abc import Iterator
 from contextlib import closing
-from pathlib import Path
-from typing import Any
 
 import pytest
-from cooperative import CHARGERS, Cooperative
-from fake_clock import shift_clock
+from cooperative import CHARGERS
+from recording import ARCHIVE_DIRECTORY, RecordedCooperative, open_recording
 from station import Station, Transaction
 
 pytest_plugins = ["office_fixtures"]
 
-ARCHIVES = sorted((Path(__file__).parents[2] / "crates/cli/tests/releases").glob("*-unfinished.tar.gz"))
-UPGRADE_DURATION_S = 600
-
-
-class RecordedCooperative(Cooperative):
-    """The files that `record_unfinished.py` archived, with their configuration unchanged."""
-
-    def __init__(self, executable: str, directory: Path, archive: Path) -> None:
-        self.executable, self.directory, self.processes, self.addresses = executable, directory, {}, {}
-        subprocess.run(["tar", "-xzf", archive], cwd=directory, check=True)
-        self.release = archive.name.split("-")[0]
-        self.state: Any = json.loads((directory / "state.json").read_text())
-
-    def start_charger(self, name: str, has_station: bool = False) -> None:
-        self.start_process(name, "charger", "run", f"--config={name}/charger.toml")
-        self.addresses[name] = self.wait_for_event(name, "listening for phones")["address"]
-
-    def export_ledger(self, name: str) -> str:
-        self.run_command("charger", "export", f"--config={name}/charger.toml", "--ledger=ledger.csv")
-        return (self.directory / "ledger.csv").read_text()
+ARCHIVES = sorted(ARCHIVE_DIRECTORY.glob("*-unfinished.tar.gz"))
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda archive: archive.name)
 def upgraded(
     request: pytest.FixtureRequest, cowbridge_executable: str, monkeypatch: pytest.MonkeyPatch
 ) -> Iterator[RecordedCooperative]:
-    """The clocks continue from the recording, so that the open session has not timed out."""
-    with tempfile.TemporaryDirectory() as directory:
-        cooperative = RecordedCooperative(cowbridge_executable, Path(directory), request.param)
-        shift_clock(monkeypatch, cooperative.state["time"] + UPGRADE_DURATION_S - int(time.time()))
-        yield cooperative
-        for name in list(cooperative.processes):
-            cooperative.stop_process(name)
+    yield from open_recording(cowbridge_executable, request.param, monkeypatch)
 
 
 def stop_open_session(cooperative: RecordedCooperative, delivered_wh: int) -> None:
