@@ -618,6 +618,16 @@ then found that a second correction, in a later period, left the pending session
 
 ## Incomplete data of hosts, chargers and references
 
+### A host's file with a wrong share index made the audit panic
+
+**Found by** the fuzz target `audit_file`, on its 66th seed.
+
+**Cause.** A session names its share by an index, which the office writes. A finding kept that index, and later looked up the share's total.
+
+**Fix.** A finding whose index names no share has none.
+
+**Test.** `audit_remarks_on_every_wrong_signed_share`.
+
 ### A charger's name with decomposed accents was not found
 
 **Found by** an independent test of plain use, by a model.

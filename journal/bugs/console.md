@@ -192,6 +192,16 @@ Updating one record per command was tried first, and failed: the table is append
 
 ## Input parsing
 
+### An incomplete escape in a language file caused a panic
+
+**Found by** the fuzz target `message_file`, after 5,017 executions.
+
+**Cause.** `fluent-syntax` 0.12 quotes an incomplete `\u` sequence with one more byte, which can lie inside a character.
+
+**Fix.** `check_messages` refuses such a sequence before parsing, and names its line.
+
+**Test.** `an_error_names_the_file_the_line_and_the_message`.
+
 ### A usual charger could not have a comma in its name
 
 **Found by** an independent test of plain use, by a model.
