@@ -27,7 +27,7 @@ The heap after the first step had 114 MB: the nearest 1,800 logs 39, records 16,
 | --- | --- | --- |
 | The index of the reserve | A vacant row, so that a row's position is its index in every table | A map from rows to indexes: both are `ChargerId`, so no compiler finds a mix-up. Another value for the reserve in memory: wallets and SQL store it too |
 | A statement above 112 KiB | A random range of its sections | More scopes change every summary. The planner's validators cover far fewer logs |
-| A request for secondary statements | It covers only the nearest logs | Covering all lets any phone make a charger apply 18,000 logs |
+| A request for secondary statements | It [applies nothing](../agreement/requested-statements.md). At first it covered only the nearest logs | Covering all lets any phone make a charger apply 18,000 logs |
 | A log without totals | Its prefix advances; balances and transfers read as in a certified log without entries; a replay restores the totals on demand | A prefix that stays behind: archiving, pruning and the audit all read it |
 | A transfer from a distant log into a followed one | Its amount is read from the source's entry, and summed per account and source. A row lists that sum as an early transfer | Leaving it unresolved: the list grew without bound, and a debt that it had repaid counted against the driver for good. Counting it outright: the source's empty row still shows that credit |
 | The ledger's size after a restart | A stored log without totals shows that it was large | The roster's sessions alone: without a history, every restart replayed all distant logs |

@@ -138,6 +138,23 @@ impl Federation {
         !self.non_core_members.is_empty()
     }
 
+    /// Returns whether a member has declared a set other than the own one that names this node.
+    pub fn is_named_by_member(&self) -> bool {
+        let mut other_sets = self.distinct_sets.iter().filter(|(set, _)| !Arc::ptr_eq(set, &self.own_set));
+        self.own_node.is_some_and(|node| other_sets.any(|(set, _)| set.collect_nodes().contains(&node)))
+    }
+
+    /// Returns whether the declared sets of a blocking set name this node, or leave no quorum without it whatever the
+    /// other members declare. Byzantine members alone cause neither unless they are a blocking set.
+    pub fn is_needed_by_members(&self) -> bool {
+        let Some(own_node) = self.own_node.filter(|_| self.is_named_by_member()) else { return false };
+        let names_own_node =
+            |node| self.get_declared_set(node).is_some_and(|set| set.collect_nodes().contains(&own_node));
+        let members = BTreeSet::from_iter(self.members.iter().copied());
+        self.find_blocking_lengths(|node| [u32::from(names_own_node(node))]) == [1]
+            || (!self.may_contain_quorum(&members - &[own_node].into()) && self.may_contain_quorum(members))
+    }
+
     /// Records the quorum set in the latest statement of `node`. Returns whether it differs from the previous one.
     pub fn declare_quorum_set(&mut self, node: NodeIndex, quorum_set: &QuorumSet) -> bool {
         let previous_set = self.get_declared_set(node);
@@ -307,7 +324,7 @@ impl Federation {
     }
 
     /// Like [`Self::find_quorum_lengths`], but requires this node only where a set names it.
-    pub(crate) fn find_slice_lengths<const N: usize>(&self, get_lengths: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
+    pub fn find_slice_lengths<const N: usize>(&self, get_lengths: impl Fn(NodeIndex) -> [u32; N]) -> [u32; N] {
         match self.is_uniform() {
             true => self.find_own_set_lengths(&self.own_set, &get_lengths),
             false => self.find_fixed_point(get_lengths, |_| true),

@@ -24,7 +24,7 @@ impl Certifier<'_> {
             let quorum_round = self.checkpoints.progress.get(&valley).and_then(|progress| progress.quorum_round);
             let needs_quorum = quorum_round.is_some_and(|round| round.abs_diff(self.round) < QUORUM_INTEREST_ROUNDS);
             // A stricter owner may require a charger that is no validator.
-            if is_validator || (needs_quorum && self.consensus.is_voting_on(valley, self.replica, self.store)) {
+            if is_validator || (needs_quorum && self.consensus.is_publishing_on(valley, self.replica, self.store)) {
                 let held = self.checkpoints.cache.get_valley(valley);
                 let open = held.get_certificate().filter(|_| needs_quorum).into_iter().chain(held.list_proposals());
                 for proposal in Vec::from_iter(open.filter(|proposal| !proposal.has_signer(signer)).cloned()) {

@@ -5,6 +5,7 @@ use cowbridge_ledger::Rejection;
 use cowbridge_protocol::{Accusation, ChargerId, Evidence, ValleyIndex, VotePhase};
 
 use super::ConsensusContext;
+use crate::ValleyState;
 use crate::replica::{
     BallotEditor, Damage, LANE_COUNT, Lanes, Log, combine_lanes, exceeds_anywhere, keep_lengths_above,
 };
@@ -63,7 +64,7 @@ impl ConsensusContext<'_> {
 
     pub(super) fn verify_statements(&mut self, committee_indexes: std::ops::Range<usize>) {
         for index in committee_indexes {
-            let is_voter = self.is_publishing_on(&self.consensus.committees.list_committees()[index]);
+            let is_voter = self.is_publishing_votes(&self.consensus.committees.list_committees()[index]);
             self.consensus.committees.list_committees_mut()[index].verify_statements(self.replica, is_voter);
         }
     }
@@ -72,8 +73,8 @@ impl ConsensusContext<'_> {
     pub(super) fn mark_claim_changed(&mut self, id: ChargerId) {
         if let Some(committee) = self.consensus.committees.find_committee(id, self.replica)
             && self.is_claimed(committee, id)
-            && let Some(scope) = self.consensus.committees.find_own_scope(committee, self.replica)
         {
+            let scope = self.consensus.committees.get_own_scope(committee);
             self.consensus.is_statement_stale[scope as usize] = true;
         }
     }
@@ -107,6 +108,11 @@ impl ConsensusContext<'_> {
             "logs={:?}: final_lengths={final_lengths:?} reverse old_final_lengths={old_final_lengths:?}",
             batch.logs
         );
+        if self.replica.get_valley_target(batch.valley) == ValleyState::Certified {
+            let changed =
+                batch.logs.iter().enumerate().filter(|&(lane, _)| final_lengths[lane] != old_final_lengths[lane]);
+            changed.for_each(|(_, &id)| self.mark_claim_changed(id));
+        }
         final_lengths != old_final_lengths
             || self.replica.collect_lanes(batch.valley, batch.index, Log::get_applied) != old_applied_lengths
     }
@@ -175,7 +181,7 @@ impl ConsensusContext<'_> {
         let committee = &self.consensus.committees.list_committees()[usize::from(valley)];
         committee.get_succession().uses_phase(phase)
             && (phase != VotePhase::Ratified || committee.supports_ratification())
-            && (!phase.is_releasable() || self.is_publishing_on(committee))
+            && (!phase.is_releasable() || self.is_publishing_votes(committee))
     }
 
     /// Returns a function that gives what a member has backed of the followed branches beyond their final lengths.

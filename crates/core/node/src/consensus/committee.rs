@@ -19,6 +19,8 @@ pub(crate) struct Committee {
     is_nearby: bool,
     /// See [`Replica::is_distant`].
     is_distant: bool,
+    /// See [`Federation::is_needed_by_members`]. It holds under some plan.
+    is_needed_by_members: bool,
     /// Those of all federations but this node, or none in a distant valley.
     members: Members,
     /// Stale while `has_unverified_statements` is set.
@@ -45,6 +47,7 @@ impl Committee {
             validators: Validators::new(valley, policy, replica, follows_oversized_sets),
             is_nearby: false,
             is_distant: replica.is_distant(valley),
+            is_needed_by_members: false,
             members: Members::new(valley),
             ceilings: Ceilings::default(),
             is_eager: false,
@@ -112,6 +115,21 @@ impl Committee {
         self.validators.is_validator()
     }
 
+    /// See [`Federation::is_named_by_member`].
+    pub(super) fn is_named_by_member(&self) -> bool {
+        self.get_succession().list_federations().any(Federation::is_named_by_member)
+    }
+
+    /// Returns whether the node is no validator, but the members' sets depend on it.
+    pub(super) fn is_needed_by_members(&self) -> bool {
+        self.is_needed_by_members
+    }
+
+    /// Returns whether a plan, in use or not, names the node for `log`, and the node has not handed it over.
+    pub(super) fn has_duty(&self, log: ChargerId) -> bool {
+        self.validators.has_been_validator() && !self.has_handed_over(log)
+    }
+
     pub fn is_member(&self, id: ChargerId) -> bool {
         self.members.find_member(id).is_some()
     }
@@ -142,6 +160,8 @@ impl Committee {
         ids.retain(|&id| Some(id) != federation.get_own_node() && !self.is_distant);
         let log_count = replica.get_directory().get_valleys().get_valley(self.valley).logs.len();
         self.has_unverified_statements = true;
+        self.is_needed_by_members =
+            !self.is_validator() && self.get_succession().list_federations().any(Federation::is_needed_by_members);
         self.members.replace_members(&ids, |id| federation.is_non_core(id), log_count)
     }
 

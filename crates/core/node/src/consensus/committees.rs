@@ -141,15 +141,10 @@ impl Committees {
         self.is_validator
     }
 
-    /// Returns the scope of this node's statements that covers the valley of `committee`. Anybody can request
-    /// statements, so they cover a valley beyond the nearest only if the node's own sets name it there. It would have
-    /// to apply them all.
-    pub fn find_own_scope(&self, committee: &Committee, replica: &Replica) -> Option<Scope> {
-        if committee.get_validators().has_been_validator() {
-            return Some(Scope::Primary);
-        }
-        let scope = if self.has_been_validator { Scope::Secondary } else { Scope::Primary };
-        replica.is_near(committee.get_valley()).then_some(scope)
+    /// Returns the scope of this node's statements that covers the valley of `committee`.
+    pub fn get_own_scope(&self, committee: &Committee) -> Scope {
+        let is_primary = committee.get_validators().has_been_validator() || !self.has_been_validator;
+        if is_primary { Scope::Primary } else { Scope::Secondary }
     }
 
     pub fn follow_oversized_sets(&mut self, follows_them: bool, replica: &mut Replica) {

@@ -1,8 +1,10 @@
 //! Federated voting, with one committee per origin valley.
 
 mod agreement;
+mod awaited_votes;
 mod committee;
 mod committees;
+mod coverage;
 mod detached_claims;
 mod double_vote;
 mod fork;
@@ -29,6 +31,7 @@ use cowbridge_protocol::{ChargerId, Scope, Segment, ValleyIndex, VotePhase};
 use cowbridge_storage::StorageError;
 use cowbridge_sync::{RequestedHead, Salt, StatementCache, StatementPosition};
 
+use self::awaited_votes::AwaitedVotes;
 pub(crate) use self::committee::Committee;
 use self::committees::Committees;
 pub(crate) use self::double_vote::build_followed_path;
@@ -49,10 +52,13 @@ pub(crate) struct Consensus {
     committees: Committees,
     forks: BTreeMap<ChargerId, Fork>,
     stall_checkpoint: StallCheckpoint,
+    awaited_votes: AwaitedVotes,
     /// Per scope: what this node claims has changed since its last statement.
     is_statement_stale: [bool; 2],
-    /// When this process last signed a primary statement.
-    statement_time: Option<i64>,
+    /// Per scope: when this process last signed a statement.
+    statement_times: [Option<i64>; 2],
+    /// See [`Node::set_max_covered_log_count`](crate::Node::set_max_covered_log_count).
+    pub max_covered_log_count: usize,
 }
 
 /// Borrows the parts that one input or one run of the voting rules can change.
@@ -73,8 +79,10 @@ impl Consensus {
             committees,
             forks: BTreeMap::new(),
             stall_checkpoint,
+            awaited_votes: AwaitedVotes::load(replica.get_data_disk())?,
             is_statement_stale: [true; 2],
-            statement_time: None,
+            statement_times: [None; 2],
+            max_covered_log_count: coverage::DEFAULT_MAX_COVERED_LOG_COUNT,
         })
     }
 
@@ -144,14 +152,29 @@ impl Consensus {
             && replica.get_voter().is_some_and(|id| self.committees.get_statements().is_requested(id, scope))
     }
 
-    /// Returns whether the node validates `valley`, or its statements cover a log of it.
+    /// Returns whether some charger requests the statements of this node that cover `valley`.
+    pub fn is_publishing_on(&self, valley: ValleyIndex, replica: &Replica, store: &Store) -> bool {
+        let scope = self.list_committees().get(usize::from(valley)).map(|it| self.committees.get_own_scope(it));
+        scope.is_some_and(|scope| self.is_publishing(scope, replica, store))
+    }
+
+    /// Returns whether the members of `committee` depend on the votes of this node, or have stalled without them, although
+    /// its own sets do not name it.
+    fn is_vote_required(&self, committee: &Committee, replica: &Replica) -> bool {
+        let logs = &replica.get_directory().get_valleys().get_valley(committee.get_valley()).logs;
+        committee.is_needed_by_members() || self.awaited_votes.has_stalled_log(logs)
+    }
+
+    /// Returns whether the plans of `valley` need the votes of this node, so that it must apply the valley. No request
+    /// for its statements adds a valley for which no plan has named it.
     pub fn is_voting_on(&self, valley: ValleyIndex, replica: &Replica, store: &Store) -> bool {
         let Some(committee) = self.list_committees().get(usize::from(valley)) else { return false };
         let logs = &replica.get_directory().get_valleys().get_valley(valley).logs;
-        let is_publishing = |scope| self.is_publishing(scope, replica, store);
         committee.is_validator()
-            || self.committees.find_own_scope(committee, replica).is_some_and(is_publishing)
-                && (logs.iter().any(|&id| !committee.has_handed_over(id)) || is_publishing(Scope::Secondary))
+            || self.is_vote_required(committee, replica)
+            || (committee.get_validators().has_been_validator()
+                && self.is_publishing(Scope::Primary, replica, store)
+                && logs.iter().any(|&id| committee.has_duty(id)))
     }
 
     /// Returns whether the node takes no more entries of this log for now.

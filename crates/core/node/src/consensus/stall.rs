@@ -15,9 +15,9 @@ use crate::replica::{LANE_COUNT, Lanes, Log, combine_lanes};
 
 const CHECKPOINT_FILE: &str = "stall-checkpoint";
 const CHECKPOINT_VERSION: u16 = 2;
-const CHECK_INTERVAL_S: u64 = 24 * 3_600;
+pub(super) const CHECK_INTERVAL_S: u64 = 24 * 3_600;
 /// The members of a quorum usually answer within two days of each other.
-const STALL_CHECK_COUNT: u32 = 5;
+pub(super) const STALL_CHECK_COUNT: u32 = 5;
 
 /// What the core members alone have yet to reach. It is stored, so that restarts do not postpone a stall.
 #[derive(Default, Deserialize, Serialize)]
@@ -118,7 +118,7 @@ impl ConsensusContext<'_> {
     }
 
     /// A node that lacks entries of the valley of `log` cannot verify statements on it, so it cannot tell who is late.
-    fn is_lagging_in_valley(&self, log: ChargerId) -> bool {
+    pub(super) fn is_lagging_in_valley(&self, log: ChargerId) -> bool {
         let valleys = self.replica.get_directory().get_valleys();
         self.consensus.committees.find_committee(log, self.replica).is_some_and(|committee| {
             let logs = &valleys.get_valley(committee.get_valley()).logs;

@@ -5,7 +5,9 @@ use cowbridge_protocol::{
     StatementDraft, VotePhase,
 };
 
+use super::coverage::Coverage;
 use super::{Committee, ConsensusContext};
+use crate::ValleyState;
 use crate::store::StatementPermit;
 
 /// A log with this many entries echoed but not accepted is listed singly, so that a flood or an unusually busy charger
@@ -14,6 +16,9 @@ const SINGLE_VOTE_LEAD: u32 = 512;
 /// Unchanged claims are signed again after this time. In weeks without sales, nothing else shows the office that its
 /// view is current.
 const MAX_STATEMENT_AGE_S: u64 = 86_400;
+/// A statement that cannot cover all valleys of its scope is signed at this interval, whatever has changed. That
+/// rotates the valleys, and bounds the work that a forged request causes.
+const PARTIAL_STATEMENT_INTERVAL_S: u64 = 2 * 3_600;
 
 impl ConsensusContext<'_> {
     /// Returns a claim of the node that is not on the followed branch, if it can name it.
@@ -57,14 +62,41 @@ impl ConsensusContext<'_> {
         }
     }
 
+    /// Returns the length of log `id` that the node claims as accepted because of a certificate, if that exceeds its
+    /// ballot. The signers are a blocking set that has accepted it, and the certificate guard keeps the node on that
+    /// branch. A ballot would instead bind every charger of which a phone requests a statement to keep all logs.
+    fn find_certified_accept(&self, committee: &Committee, id: ChargerId) -> Option<u32> {
+        let log = self.replica.get_log(id);
+        let is_claimed = self.replica.get_valley_target(committee.get_valley()) == ValleyState::Certified
+            && !committee.has_duty(id)
+            && !log.is_detached(VotePhase::Accepted)
+            && (log.get_accepted() + 1..=log.get_certified()).contains(&log.get_finalized());
+        is_claimed.then(|| log.get_finalized())
+    }
+
+    /// Returns the claims on log `id` without those on the followed branch, and the length of each of these.
+    fn describe_claims(&self, committee: &Committee, id: ChargerId) -> (LogClaims, [u32; VotePhase::COUNT]) {
+        let (log, claims) = (self.replica.get_log(id), self.describe_log(id));
+        let Some(length) = self.find_certified_accept(committee, id) else {
+            return (claims, VotePhase::ALL.map(|phase| log.get_length(phase)));
+        };
+        // The ballot may hold an echo on another branch, which an accept under a digest would contradict.
+        let may_have_forked = log.get_ballot().is_stopped() || log.is_detached(VotePhase::Echoed);
+        let is_stopped = claims.is_stopped && !claims.is_explicit && log.get_ballot().get_backed() <= length;
+        let is_explicit = may_have_forked && !is_stopped;
+        let lengths = VotePhase::ALL.map(|phase| if phase == VotePhase::Accepted { length } else { 0 });
+        (LogClaims { log: id, is_explicit, is_stopped, ..LogClaims::default() }, lengths)
+    }
+
     /// Returns `None` if the archive has lost a hash, which would make a last vote look shorter than it was.
-    fn collect_claims(&self, ids: &[ChargerId]) -> Option<Vec<LogClaims>> {
-        let mut logs = Vec::from_iter(ids.iter().map(|&id| self.describe_log(id)));
-        logs.sort_by_key(|claims| claims.log);
+    fn collect_claims(&self, committee: &Committee) -> Option<Vec<LogClaims>> {
+        let ids = self.replica.get_directory().get_valleys().get_valley(committee.get_valley()).logs.iter();
+        let ids = ids.filter(|&&id| self.is_claimed(committee, id));
+        let mut logs = Vec::from_iter(ids.map(|&id| self.describe_claims(committee, id)));
+        logs.sort_by_key(|(claims, _)| claims.log);
         for logs in logs.chunks_mut(MAX_SECTION_LOG_COUNT) {
             for phase in VotePhase::ALL {
-                let lengths =
-                    logs.iter_mut().map(|claims| (self.replica.get_log(claims.log).get_length(phase), claims));
+                let lengths = logs.iter_mut().map(|(claims, lengths)| (lengths[phase as usize], claims));
                 let claimed = Vec::from_iter(lengths.filter(|(length, _)| *length > 0));
                 let hashes =
                     self.replica.collect_hashes(claimed.iter().map(|(length, claims)| (claims.log, *length)))?;
@@ -73,7 +105,7 @@ impl ConsensusContext<'_> {
                 }
             }
         }
-        Some(logs)
+        Some(logs.into_iter().map(|(claims, _)| claims).collect())
     }
 
     /// Returns whether the node's statements cover log `id`. A former validator omits the logs that it has handed over,
@@ -84,19 +116,9 @@ impl ConsensusContext<'_> {
 
     /// Returns the node's position on the valleys of `scope`.
     pub fn draft_statement(&self, scope: Scope, counter: u32) -> Option<StatementDraft<'_>> {
-        let committees = self
-            .consensus
-            .committees
-            .list_committees()
-            .iter()
-            .filter(|committee| self.consensus.committees.find_own_scope(committee, self.replica) == Some(scope));
-        let sections = committees.map(|committee| {
-            let mut ids = self.replica.get_directory().get_valleys().get_valley(committee.get_valley()).logs.clone();
-            ids.retain(|&id| self.is_claimed(committee, id));
-            Some(SectionDraft {
-                quorum_set: committee.get_validators().get_configured_set(),
-                logs: self.collect_claims(&ids)?,
-            })
+        let sections = self.select_covered_committees(scope, counter).into_iter().map(|committee| {
+            let quorum_set = committee.get_validators().get_configured_set();
+            Some(SectionDraft { quorum_set, logs: self.collect_claims(committee)? })
         });
         let sections = sections.collect::<Option<_>>()?;
         Some(StatementDraft {
@@ -117,13 +139,15 @@ impl ConsensusContext<'_> {
         self.consensus.is_publishing(scope, self.replica, self.store)
     }
 
-    pub(super) fn is_publishing_on(&self, committee: &Committee) -> bool {
-        self.consensus.committees.find_own_scope(committee, self.replica).is_some_and(|scope| self.is_publishing(scope))
+    /// Returns whether the node's statements hold more than accepts on the valley of `committee`.
+    pub(super) fn is_publishing_votes(&self, committee: &Committee) -> bool {
+        self.replica.get_valley_target(committee.get_valley()) == ValleyState::Applied
+            && self.consensus.is_publishing_on(committee.get_valley(), self.replica, self.store)
     }
 
     /// Lists the scopes that are requested, and whose last statement is stale, evicted or too old at `time`.
     pub fn list_due_scopes(&self, time: i64) -> Vec<Scope> {
-        let is_old = self.consensus.statement_time.is_some_and(|last| time.abs_diff(last) >= MAX_STATEMENT_AGE_S);
+        let find_age_s = |scope| self.consensus.statement_times[scope as usize].map(|last| time.abs_diff(last));
         let is_cached = |scope| {
             let statements = self.consensus.committees.get_statements();
             self.replica.get_voter().and_then(|id| statements.get_statement(id, scope)).is_some_and(|statement| {
@@ -131,11 +155,20 @@ impl ConsensusContext<'_> {
                 read_fields(&statement.extensions) == read_fields(&self.draft_extensions())
             })
         };
+        let is_outdated = |scope| {
+            self.consensus.is_statement_stale[scope as usize]
+                || !is_cached(scope)
+                || (scope == Scope::Primary && find_age_s(scope) >= Some(MAX_STATEMENT_AGE_S))
+        };
         let is_due = |&scope: &Scope| {
             self.is_publishing(scope)
-                && (self.consensus.is_statement_stale[scope as usize]
-                    || !is_cached(scope)
-                    || (scope == Scope::Primary && is_old))
+                && match self.compute_coverage(scope) {
+                    Coverage { is_partial: false, .. } => is_outdated(scope),
+                    Coverage { has_required_vote, .. } => {
+                        find_age_s(scope).is_none_or(|age_s| age_s >= PARTIAL_STATEMENT_INTERVAL_S)
+                            || (has_required_vote && is_outdated(scope))
+                    }
+                }
         };
         Scope::BOTH.into_iter().filter(is_due).collect()
     }
@@ -147,9 +180,7 @@ impl ConsensusContext<'_> {
             let statement = Statement::sign(self.replica.get_directory(), &self.identity.secret_key, &draft);
             self.consensus.committees.insert_statement(&statement, self.replica, time);
             self.consensus.is_statement_stale[scope as usize] = false;
-            if scope == Scope::Primary {
-                self.consensus.statement_time = Some(time);
-            }
+            self.consensus.statement_times[scope as usize] = Some(time);
         }
     }
 }

@@ -150,6 +150,7 @@ impl Node {
         let permits = self.store.save_ballots(&scopes, &mut self.replica, &self.identity, time)?;
         self.begin_certification(time).guard_heads()?;
         self.begin_consensus().update_stall_checkpoint(time)?;
+        self.begin_consensus().update_awaited_votes(time)?;
         self.store.write_durably(|_| Ok(self.gossip.overdue.update_and_save(&mut self.replica, time)?))?;
         self.store.write_durably(|_| Ok(self.evidence.save_accusations(self.replica.get_data_disk_mut(), time)?))?;
         self.store.compact_if_due(&mut self.replica, self.evidence.get_convictions(), time)?;

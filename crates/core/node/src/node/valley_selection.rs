@@ -108,6 +108,11 @@ impl Node {
         self.select_valley_states(None);
     }
 
+    /// Sets how many logs a statement covers. Beyond that, the valleys that the charger does not apply rotate.
+    pub fn set_max_covered_log_count(&mut self, count: usize) {
+        self.consensus.max_covered_log_count = count;
+    }
+
     /// Treats the ledger as large from the next selection on, until its measured growth shows otherwise.
     pub fn assume_large_ledger(&mut self) {
         self.gossip.assume_large_ledger();

@@ -8,7 +8,7 @@ use cowbridge_sync::{
 
 use crate::replica::{Installation, SnapshotStep};
 use crate::store::HaltCause;
-use crate::{Node, NodeError};
+use crate::{Node, NodeError, ValleyState};
 
 impl Node {
     /// A charger that lacks `count` entries of the valleys' snapshots starts from those instead.
@@ -33,7 +33,13 @@ impl Node {
         let (Self { replica, store, consensus, .. }, mut step) = (&mut *self, SnapshotStep::Idle);
         store.write_durably(|store| {
             step = replica.run_snapshot_step(
-                |replica, valley| validates_all || consensus.is_voting_on(valley, replica, store),
+                // A stricter owner's certificates need the signature of a charger that is no validator.
+                |replica, valley| {
+                    validates_all
+                        || consensus.is_voting_on(valley, replica, store)
+                        || (replica.get_valley_target(valley) == ValleyState::Applied
+                            && consensus.is_publishing_on(valley, replica, store))
+                },
                 true_time,
             )?;
             Ok(())

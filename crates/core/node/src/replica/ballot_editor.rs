@@ -26,10 +26,10 @@ impl<'a> BallotEditor<'a> {
     }
 
     /// Extends the claim of `phase` along the checked prefix, or an accept along the decoded one, unless that claim is
-    /// detached.
+    /// detached or a certified head is lost.
     #[inline]
     pub fn back_followed_branch(self, phase: VotePhase, length: u32) {
-        if self.log.can_claim(phase) {
+        if self.log.can_claim(phase) && !self.log.has_lost_certified_head() {
             let old_accepted_length = self.log.votes.ballot.get_accepted();
             let limit = if phase == VotePhase::Accepted { self.log.get_decoded() } else { self.log.get_checked() };
             self.log.votes.ballot.extend_claim(phase, length.min(limit));

@@ -180,6 +180,14 @@ impl Log {
         self.get_finalized().min(self.content.get_prefix().get_length())
     }
 
+    /// Returns whether the followed branch has yet to reach again a head that a certificate had made final. The node
+    /// may have claimed that head as accepted, so it must back no other branch.
+    #[inline]
+    pub fn has_lost_certified_head(&self) -> bool {
+        let known_length = self.get_certified().max(self.votes.ballot.get_finalized());
+        known_length.max(self.entries.get_start_length()) < self.votes.lost_certified_length
+    }
+
     pub fn is_recovering(&self) -> bool {
         // A node never loses a ledger key, so entries that wait for one have never been final here.
         let lacks_key = matches!(self.get_rejection(), Some(Rejection::Pending(Dependency::Key(_))));

@@ -190,8 +190,8 @@ fn log_keeps_its_totals_until_its_transfer_to_the_charger_is_taken_in() {
 }
 
 #[test]
-fn request_for_secondary_statements_makes_a_charger_apply_no_valley_beyond_the_nearest() {
-    for (max_near_log_count, expected) in [(13, ValleyState::Applied), (12, ValleyState::Certified)] {
+fn request_for_secondary_statements_makes_a_charger_apply_no_further_valley() {
+    for max_near_log_count in [13, 12] {
         let mut cooperative = create_isolated_cooperative();
         get_node(&mut cooperative, DISTANT).set_max_near_log_count(max_near_log_count);
         let charger = &mut cooperative.machines[DISTANT].charger;
@@ -206,7 +206,7 @@ fn request_for_secondary_statements_makes_a_charger_apply_no_valley_beyond_the_n
         let node = get_node(&mut cooperative, DISTANT);
         node.commit(0).unwrap();
         assert!(node.get_statements().is_requested(DISTANT, Scope::Secondary));
-        assert_eq!(node.get_replica().get_log_state(ORIGIN), expected);
+        assert_eq!(node.get_replica().get_log_state(ORIGIN), ValleyState::Certified);
     }
 }
 

@@ -74,6 +74,7 @@ mod relay_store;
 mod release_transport;
 mod releases;
 mod repairs;
+mod requested_statements;
 mod rescue_allowance;
 mod roads;
 mod segments;

@@ -42,7 +42,7 @@ fn create_cooperative() -> Cooperative {
     cooperative
 }
 
-fn set_budget(cooperative: &mut Cooperative, charger: ChargerId, log_count: usize) {
+pub fn set_budget(cooperative: &mut Cooperative, charger: ChargerId, log_count: usize) {
     let charger = &mut cooperative.machines[charger].charger;
     charger.tuning.max_applied_log_count = log_count;
     charger.get_node_mut().set_max_applied_log_count(log_count);
@@ -53,7 +53,7 @@ fn get_follower(cooperative: &mut Cooperative) -> &mut Node {
 }
 
 /// By the number of the valley.
-fn list_states(node: &Node) -> Vec<ValleyState> {
+pub fn list_states(node: &Node) -> Vec<ValleyState> {
     let states = BTreeMap::from_iter(node.list_valley_statuses().into_iter().map(|it| (it.valley, it.state)));
     states.into_values().collect()
 }
@@ -404,9 +404,7 @@ fn charger_with_few_visits_that_keeps_lagging_applies_only_its_own_valley() {
     assert_eq!(list_states(get_follower(&mut cooperative)), [Followed, Applied, Followed, Followed]);
 }
 
-/// An open bug. Remove `should_panic` together with it.
 #[test]
-#[should_panic(expected = "an owner's validator covers every valley")]
 fn owner_who_requires_a_further_validator_finalizes_valleys_beyond_its_nearest_logs() {
     let final_lengths = [usize::MAX, 0].map(|max_near_log_count| {
         let (mut cooperative, validator) = (Cooperative::new(&FOUNDING), ChargerId(6));
@@ -423,9 +421,7 @@ fn owner_who_requires_a_further_validator_finalizes_valleys_beyond_its_nearest_l
     assert_eq!(final_lengths[1], final_lengths[0], "an owner's validator covers every valley");
 }
 
-/// An open bug. Remove `should_panic` together with it.
 #[test]
-#[should_panic(expected = "a forged interest keeps the budget")]
 fn forged_interest_in_its_statements_leaves_a_charger_within_its_budget() {
     let mut cooperative = create_cooperative();
     let expected = [Followed, Applied, Followed, Followed];

@@ -65,7 +65,7 @@ fn draw_certified_replay(seed: u64) -> Replay {
 
 /// The roster is large enough for digests, and has two or three tampered chargers. The chargers behave as in a large
 /// ledger, in which every valley but their own is distant. In every fourth seed that holds only on alternate days.
-fn draw_distant_replay(seed: u64) -> Replay {
+fn draw_distant_replay(seed: u64, has_owner_sets: bool) -> Replay {
     let (mut options, rng) = (GeneratorOptions::draw_from_seed(seed), &mut ChaCha8Rng::seed_from_u64(seed));
     options.charger_count = MAX_UNDIGESTED_LOG_COUNT as u32 + rng.random_range(1..=4);
     (options.valley_count, options.driver_count) = (rng.random_range(4..=9), options.charger_count);
@@ -76,10 +76,11 @@ fn draw_distant_replay(seed: u64) -> Replay {
     replay.tuning.max_applied_log_count = 0;
     // The tight windows are for 16 chargers at most.
     replay.scenario.contacts.iter_mut().for_each(|contact| contact.window_bytes = contact.window_bytes.max(24_000));
-    // A validator that only an owner names signs nothing on its distant valleys, so all follow the office's sets.
     let office_set = replay.quorum_sets.default_sets[0].clone();
-    replay.quorum_sets.default_sets.fill(office_set);
-    replay.quorum_sets.owner_valley_sets.clear();
+    if !has_owner_sets {
+        replay.quorum_sets.default_sets.fill(office_set);
+        replay.quorum_sets.owner_valley_sets.clear();
+    }
     force_certified_states(replay, move |scenario, time, node| {
         node.assume_large_ledger();
         node.set_min_followed_log_count(0);
@@ -103,7 +104,7 @@ fn promises_hold_while_valleys_with_liars_are_certified() {
 #[test]
 fn promises_hold_with_digests_while_valleys_with_liars_are_distant() {
     let seeds = Vec::from_iter(read_seeds(0..8));
-    check_seeds(&seeds, draw_distant_replay);
+    check_seeds(&seeds, |seed| draw_distant_replay(seed, true));
     let counts = [&DISTANT_CONTACT_COUNT, &CONVICTED_CONTACT_COUNT].map(|count| count.load(Ordering::Relaxed));
     println!("contacts with a distant liar, and with a convicted one: {counts:?}");
     assert!(seeds.len() < 8 || counts.iter().all(|&count| count >= 20 * seeds.len()), "{counts:?}");
@@ -112,5 +113,5 @@ fn promises_hold_with_digests_while_valleys_with_liars_are_distant() {
 /// In each, the journal of a restarted charger has an entry that takes in a transfer from a distant log.
 #[test]
 fn restart_applies_the_entries_that_cite_a_distant_log() {
-    check_seeds(&[41_027, 41_154, 42_078], draw_distant_replay);
+    check_seeds(&[41_027, 41_154, 42_078], |seed| draw_distant_replay(seed, false));
 }

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use cowbridge_fba::QuorumSet;
+use cowbridge_node::{Node, ValleyState};
 use cowbridge_protocol::ChargerId;
-use cowbridge_scenario::{DAY_S, Scenario};
+use cowbridge_scenario::{DAY_S, FaultKind, GeneratorOptions, Scenario};
 use cowbridge_slices::{QuorumPlan, TrafficHistory, ValleySets};
 use cowbridge_testbed::{OfficeCommand, OfficeCommandKind};
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -14,7 +16,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::replay::Replay;
-use crate::swarm::{check_seeds, draw_replay, limit_applied_logs, read_seeds};
+use crate::swarm::{check_seeds, draw_replay, draw_replay_from, limit_applied_logs, read_seeds};
 
 /// Draws a flat set of up to ten chargers with no more faulty members than it tolerates.
 fn draw_set(scenario: &Scenario, rng: &mut ChaCha8Rng) -> QuorumSet {
@@ -99,4 +101,42 @@ fn promises_hold_with_regional_sets_and_changes_of_plan() {
 #[test]
 fn promises_hold_while_changes_of_plan_promote_followed_valleys() {
     check_seeds(&Vec::from_iter(read_seeds(40..80)), |seed| limit_applied_logs(draw_regional_replay(seed)));
+}
+
+/// Contacts at which a charger whose statements were requested did not apply some valley.
+static REQUESTED_CONTACT_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// A tampered charger requests the statements of all chargers, and declares a set that names them all.
+fn draw_flooded_replay(seed: u64) -> Replay {
+    let options = GeneratorOptions::draw_from_seed(seed);
+    let options =
+        GeneratorOptions { charger_count: 18, valley_count: 6, fault_kinds: vec![FaultKind::Flood], ..options };
+    let (mut replay, rng) = (draw_replay_from(options), &mut ChaCha8Rng::seed_from_u64(seed));
+    replay.quorum_sets = QuorumPlan::from(vec![draw_set(&replay.scenario, rng); replay.scenario.chargers.len()]);
+    replay.quorum_sets.valley_sets = draw_valley_sets(&replay.scenario, rng);
+    replay.tuning.max_applied_log_count = 0;
+    let (scenario, valley_sets) = (replay.scenario.clone(), replay.quorum_sets.valley_sets.clone());
+    let check_states = move |charger: ChargerId, time: i64, node: &mut Node| {
+        // The first charger applies every valley for the run's record.
+        if charger == ChargerId(0) {
+            return;
+        }
+        // The tuning takes effect only later in the first contact.
+        node.set_max_applied_log_count(0);
+        let is_optional = |valley: &String| {
+            *valley != scenario.chargers[charger].valley && !valley_sets[valley].collect_nodes().contains(&charger)
+        };
+        let statuses = Vec::from_iter(node.list_valley_statuses().into_iter().filter(|it| is_optional(&it.valley)));
+        let applied = statuses.iter().find(|status| status.state == ValleyState::Applied);
+        assert_eq!(applied.map(|status| &status.valley), None, "charger={charger}, time={time}");
+        let is_requested = node.get_status().is_voter && statuses.len() + 1 >= valley_sets.len();
+        REQUESTED_CONTACT_COUNT.fetch_add(is_requested.into(), Ordering::Relaxed);
+    };
+    Replay { adjust_node: Some(Arc::new(check_states)), ..replay }
+}
+
+#[test]
+fn flood_of_requests_makes_no_charger_apply_a_further_valley() {
+    check_seeds(&Vec::from_iter(read_seeds(0..8)), draw_flooded_replay);
+    assert!(REQUESTED_CONTACT_COUNT.load(Ordering::Relaxed) > 0, "the flood has reached no charger outside the sets");
 }

@@ -136,7 +136,14 @@ fn refuses_a_later_version_or_another_layout_of_any_file() {
     }
     let expected = "has format version 99";
     assert_refused(&cooperative, expected, |mut disks| Ok(save_value(&mut *disks.secure, "quorum-set", 99, &0)?));
-    for file in ["stall-checkpoint", "overdue-checkpoint", "accusation-times", "stop-requests", "void-requests"] {
+    for file in [
+        "stall-checkpoint",
+        "awaited-votes",
+        "overdue-checkpoint",
+        "accusation-times",
+        "stop-requests",
+        "void-requests",
+    ] {
         assert_refused(&cooperative, expected, |mut disks| Ok(save_value(&mut *disks.data, file, 99, &0)?));
     }
 }
