@@ -39,7 +39,7 @@
 | Which certificate travels | The one with the greatest plan, sum of lengths and count of commitments | Checkpoints are only partly ordered, and a summary can afford one number per valley. Each log still keeps its own maximum |
 | Where proposals travel | Among the validators' valleys; everywhere after 10 rounds without a certificate | They are useless elsewhere, unless the validators are linked only through other valleys |
 | Verify what is final already | Yes, once per new certificate | An unverified one of a high rank would displace the valid ones at every relay |
-| The office | Relays only | It bills what votes have finalized |
+| The office | Finalizes its ballots, over entries that it has checked | It first only relayed, and in `tenfold` had applied half as much as the first charger. Certified heads were rejected: one that waits for its entries could outlive the closure that abandons its log, and the mirror would need a further guard. The monitor counts no lag for entries whose certificate has overtaken the statements |
 | Aggregate signatures | Not built | Half-aggregation saves at most half, and stops a party from sending only the signatures that its peer lacks. BLS needs new keys |
 
 **Cost.** `medium-faults` with `--chargers 100 --area-scale 0.6 --days 5 --seed 7`, before and after. The second build also has the other changes of this format.

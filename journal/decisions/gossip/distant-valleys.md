@@ -94,7 +94,7 @@ records, three times the budget above, and records took 14% of the downloads.
 
 ## Statements and records
 
-**The office takes no certificates,** and its monitor replaces validators that it does not hear. So distant statements cannot stop. Busy chargers request them with the interest of a relay, and
+**The office needs statements besides certificates,** because its monitor replaces validators that it does not hear. So distant statements cannot stop. Busy chargers request them with the interest of a relay, and
 phones carry a sixteenth of a download. A third of the chargers relaying each would save 16 MB per charger, but take an estimated two days per valley crossed.
 A statement that repeats its claims travels only every third day. That gain was not measured.
 

@@ -7,7 +7,7 @@ use super::Certifier;
 use crate::NodeError;
 
 impl Certifier<'_> {
-    /// The office bills only what votes have finalized, so it merely relays certificates.
+    /// The office keeps no certified heads. See [`Self::list_office_heads`].
     fn uses_certificates(&self) -> bool {
         self.replica.get_own_log().is_some() && self.replica.get_directory().can_write_format(LedgerFormat::VERSION_4)
     }

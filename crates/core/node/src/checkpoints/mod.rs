@@ -6,6 +6,7 @@ mod commitments;
 mod conflicts;
 mod exchange;
 mod heads;
+mod office_ballots;
 mod rounds;
 mod signer;
 mod storage;

@@ -10,10 +10,12 @@
 
 use std::collections::HashSet;
 
+use cowbridge_fba::PlanId;
 use cowbridge_protocol::{ChargerId, Claim};
 
 use super::ConsensusContext;
 use super::fork::{Branch, Fork, Trace, trace_claim};
+use crate::replica::BallotEditor;
 
 impl ConsensusContext<'_> {
     pub(super) fn find_followed_ratification_limit(&self, id: ChargerId) -> u32 {
@@ -35,6 +37,25 @@ impl ConsensusContext<'_> {
             }
         }
         self.count_covered_entries(id, fork, branch, directory.get_plans().find_seal(id).unwrap_or_default())
+    }
+
+    /// Finalizes at the office what it can check of `claim`, which a certificate under `plan` names. Returns whether the
+    /// final prefix of log `id` has grown.
+    pub fn finalize_certified_claim(&mut self, id: ChargerId, plan: PlanId, claim: Claim) -> bool {
+        let old_length = self.replica.get_final_length(id);
+        if claim.length <= old_length || !self.replica.holds_claim(id, &claim) {
+            return false;
+        }
+        let length = claim.length.min(self.find_followed_booking_limit(id));
+        // An honest signer has finalized these entries, so they need no authorizations.
+        let has_checked = self.replica.check_entries(id, length);
+        let length = self.replica.get_terms(id).limit_accepts(plan, length);
+        BallotEditor::new(self.replica, id).finalize_certified_prefix(length);
+        let has_grown = self.replica.get_final_length(id) > old_length;
+        if has_checked || has_grown {
+            self.replica.mark_dirty(id);
+        }
+        has_grown
     }
 
     /// Returns the sealed heads of log `id`, if it is abandoned and this node is the office.

@@ -52,6 +52,8 @@ impl<'a> ValleyVotes<'a> {
         let get_backable_length = |(&log, backed_length): (&ChargerId, u32)| {
             self.evidence.is_active(log, replica).then(|| match replica.get_log(log) {
                 _ if replica.get_final_plan(log) == PlanId::PENDING => 0,
+                // A certificate has overtaken the statements, which says nothing about any one validator.
+                held if held.get_certified() > backed_length => backed_length,
                 held if replica.get_final_plan(log) < succession.get_newest().plan => held.get_finalized(),
                 held => held.get_checked().max(backed_length.min(held.get_held())),
             })

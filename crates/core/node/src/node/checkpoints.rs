@@ -16,6 +16,15 @@ impl Node {
         Certifier { identity, replica, store, evidence, consensus, checkpoints, round }
     }
 
+    /// Returns whether a certificate has made more entries final at the office, so that the voting rules must run again.
+    pub(super) fn finalize_office_heads(&mut self, time: i64) -> bool {
+        let heads = self.begin_certification(time).list_office_heads();
+        let mut context = self.begin_consensus();
+        heads
+            .into_iter()
+            .fold(false, |has_grown, (log, plan, claim)| context.finalize_certified_claim(log, plan, claim) | has_grown)
+    }
+
     /// Returns each valley's certificate and proposals.
     pub fn get_checkpoints(&self) -> &CheckpointCache {
         self.checkpoints.get_cache()

@@ -142,9 +142,11 @@ impl Node {
         self.update_valley_states(time);
         self.begin_certification(time).take_new_certificates();
         self.begin_certification(time).read_transfer_lists();
-        let mut context = self.begin_consensus();
-        context.run_voting_rules();
-        let scopes = context.list_due_scopes(time);
+        self.begin_consensus().run_voting_rules();
+        while self.finalize_office_heads(time) {
+            self.begin_consensus().run_voting_rules();
+        }
+        let scopes = self.begin_consensus().list_due_scopes(time);
         self.evidence.drop_matched_receipts(&self.replica);
         self.gossip.record_arrivals(&self.replica, time);
         let permits = self.store.save_ballots(&scopes, &mut self.replica, &self.identity, time)?;

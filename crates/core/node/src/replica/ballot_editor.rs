@@ -91,6 +91,17 @@ impl<'a> BallotEditor<'a> {
         self.log.votes.ballot.finalize(quorum_length.min(self.log.get_decoded()));
     }
 
+    /// Accepts and finalizes the checked part of a prefix that a certificate names. Only the office may.
+    pub fn finalize_certified_prefix(self, length: u32) {
+        let Self { id, log, directory } = self;
+        let length = length.min(log.get_checked());
+        BallotEditor { id, log, directory }.back_followed_branch(VotePhase::Accepted, length);
+        if length > log.get_confirmed() && length <= log.get_accepted() {
+            log.votes.ballot.finalize(length);
+            log.votes.certified_length = length;
+        }
+    }
+
     pub fn stop_log(self) {
         self.log.votes.ballot.stop();
     }

@@ -23,7 +23,7 @@ fn list_messages(cooperative: &Cooperative, kind: AlarmKind) -> Vec<String> {
     alarms.filter(|alarm| alarm.kind == kind).map(|alarm| alarm.message).collect()
 }
 
-fn list_silent_validators(cooperative: &Cooperative) -> Vec<String> {
+pub fn list_silent_validators(cooperative: &Cooperative) -> Vec<String> {
     ValidatorSets::new(&cooperative.office).list_validators().remove(0).silent
 }
 

@@ -52,17 +52,17 @@ pub fn create_cooperative() -> Cooperative {
     cooperative
 }
 
-fn create_branch(log: ChargerId, entry_count: u32) -> Branch {
+pub fn create_branch(log: ChargerId, entry_count: u32) -> Branch {
     let mut branch = Branch::new(&FOUNDING, log);
     branch.append_filler(entry_count, 0);
     branch
 }
 
-fn draft_claims(claims: &[(ChargerId, Claim)]) -> WireCertificate {
+pub fn draft_claims(claims: &[(ChargerId, Claim)]) -> WireCertificate {
     FOUNDING.draft_certificate(PlanId::Founding, ChargerId(0), claims)
 }
 
-fn certify_claims(claims: &[(ChargerId, Claim)]) -> WireCertificate {
+pub fn certify_claims(claims: &[(ChargerId, Claim)]) -> WireCertificate {
     FOUNDING.sign_certificate(&draft_claims(claims), ChargerId::range(0..4))
 }
 
@@ -353,7 +353,7 @@ fn stricter_owner_needs_the_signature_of_the_charger_that_it_requires() {
 }
 
 /// Gives valley 0 to the chargers of valley 1, and returns that plan.
-fn publish_plan(cooperative: &mut Cooperative) -> PlanId {
+pub fn publish_plan(cooperative: &mut Cooperative) -> PlanId {
     let plans =
         ValidatorSets::new(&cooperative.office).draft_plans(&[("valley-0", &build_set(1))].into(), true).unwrap();
     PlanPublisher::new(&mut cooperative.office).publish_plans(plans, cooperative.time).unwrap();

@@ -223,9 +223,7 @@ fn distant_statement_that_repeats_its_claims_travels_only_every_third_day() {
     }
 }
 
-/// An open bug. Remove `should_panic` together with it.
 #[test]
-#[should_panic(expected = "the office takes certificates")]
 fn office_finalizes_by_a_certificate_without_statements() {
     let (mut cooperative, disk, log) = (create_cooperative(&LARGE), MemoryDisk::new(), ChargerId(8));
     certify_log(&mut cooperative, log, ENTRY_COUNT);

@@ -48,6 +48,7 @@ mod missing_citations;
 mod mixed_closure;
 mod needed_validators;
 mod office_answers;
+mod office_certificates;
 mod old_data;
 mod outages;
 mod overlapping_sales;

@@ -143,6 +143,18 @@ fn restored_office_finalizes_only_what_the_other_branch_shares_with_the_seal() {
     assert_eq!(compute_excess_wh_after_return(&mut cooperative), 0);
     assert!(is_other_branch_decided(&cooperative));
     assert_eq!(get_final_claim(&cooperative), shared_claim);
+    // The office also holds that branch, and gets a certificate of it.
+    cooperative.certify_among(&[3, 5, 6, 7].map(ChargerId));
+    run_days(&mut cooperative, 1, &HONEST_CHARGERS);
+    let (node, claim) = (
+        cooperative.office.get_node(),
+        cooperative.machines[3].get_node().get_replica().get_final_claim(SELLER).unwrap(),
+    );
+    let valley = node.get_replica().get_directory().get_valleys().find_valley(SELLER).unwrap();
+    let checkpoint = node.get_checkpoints().get_valley(valley).get_certificate().unwrap().get_checkpoint();
+    assert_eq!(checkpoint.get_length(SELLER), claim.length);
+    assert_eq!(node.get_replica().get_hash(SELLER, claim.length), Some(claim.hash));
+    assert_eq!(get_final_claim(&cooperative), shared_claim);
 }
 
 #[test]
