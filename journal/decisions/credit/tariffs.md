@@ -59,6 +59,18 @@ Three tariffs, assigned at random to 18,000 chargers, take 7.1 kB of records.
 | Hosts' rates | Public records that name chargers | Sealed records: an audit that holds no ledger key could not check them. The treasury alone: a restore would lose them |
 | The base price changes | The office signs each tariff again | A tariff in percent: a change of the base price would silently change every label |
 
+## Losses, and sales that change their host
+
+A host's rate was compared with the prices only when it was set, and only for its start. Now every command that changes a price drafts its records, applies them to a copy of the directory, and compares each charger's loss before and after, at every scheduled time. Only a loss that grows needs confirmation. Refusing every loss would have made one confirmed loss block all later changes.
+
+| `takes_earnings` and the rate | Verdict |
+| --- | --- |
+| Book the difference as a payout correction | Rejected. Sales that are not final yet would keep the wrong rate, and a restore would lose the correction |
+| Change the terms in the treasury alone | Rejected. The payout audit would report them, because the signed records say otherwise |
+| **Sign the rates again, from the start of the moved tenure** | Chosen. The import compares each charger's hosts over time, before and after, so `first_entry` needs no rule of its own. The records start after the last sale of a closed period, which keeps its audit valid |
+
+The records select sales by date. So a sale that a reading moves keeps the rate of its date if the office books it only after the import.
+
 ## Limits
 
 - Two connectors with different prices that alternate in one log need a selection for most sessions, which adds about one more byte to them.

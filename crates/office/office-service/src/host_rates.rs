@@ -1,26 +1,26 @@
-//! Hosts' own payout rates. Their records name chargers and no host, so this keeps them in step with the hosts.
+//! Hosts' own payout rates.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::HashMap;
 
 use anyhow::{bail, ensure};
-use cowbridge_office::{NO_TARIFF_NAME, TariffDrafts, TariffError, TariffSigner, normalize_text};
+use cowbridge_office::{NO_TARIFF_NAME, TariffDrafts, draft_host_payouts, normalize_text};
 use cowbridge_protocol::ChargerId;
-use cowbridge_tables::Table;
-use cowbridge_treasury::{ImportSummary, Prices, SaleTermIndex, TreasuryError};
+use cowbridge_treasury::{ImportSummary, Prices, SaleTermIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::imports::InputFile;
+use crate::margins::sign_price_records;
 use crate::prices::MAX_PRICE_MINOR;
-use crate::tariffs::{begin_change, require_unscheduled_row};
+use crate::tariffs::{begin_change, count_changes, read_import_rows};
 use crate::{Command, Context};
 
 /// Returns the date of an entry that is written at `time`, which has whole minutes.
-fn round_to_entry_time(context: &Context, time: i64) -> i64 {
+pub(crate) fn round_to_entry_time(context: &Context, time: i64) -> i64 {
     let roster = TariffDrafts::new(&context.books.office).get_directory().get_roster();
     time.min(roster.start_time + 60 * i64::from(roster.count_minutes(time)))
 }
 
-fn compute_match_key(payee: &str) -> String {
+pub(crate) fn compute_match_key(payee: &str) -> String {
     normalize_text(payee).to_lowercase()
 }
 
@@ -31,34 +31,6 @@ fn load_host_chargers(context: &Context) -> anyhow::Result<HashMap<String, Vec<C
         chargers.entry(compute_match_key(&payee)).or_default().push(charger);
     }
     Ok(chargers)
-}
-
-/// Fails if `payout_minor_per_kwh` is above the lowest price of any of `chargers` at `time`.
-fn require_margin(
-    context: &Context,
-    chargers: &[ChargerId],
-    payout_minor_per_kwh: u32,
-    time: i64,
-) -> anyhow::Result<()> {
-    let prices = Prices::new(&context.books.treasury);
-    let (directory, mut base_price) = (TariffDrafts::new(&context.books.office).get_directory(), None);
-    for &charger in chargers {
-        let tariffs = directory.get_charger_tariffs(charger);
-        for connector in tariffs.list_connectors() {
-            let version = tariffs.find_tariff(connector, time).and_then(|(_, tariff)| tariff.find_version(time));
-            let lowest_price = version.and_then(|it| it.list_prices().map(|prices| prices.price_minor_per_kwh).min());
-            let price = match lowest_price.or(base_price) {
-                Some(price) => price,
-                None => *base_price.insert(prices.get_tariff_at(time)?.price_minor_per_kwh),
-            };
-            if payout_minor_per_kwh > price {
-                let currency = prices.get_currency()?;
-                let [payout, price] = [payout_minor_per_kwh, price].map(|minor| currency.format_amount(minor.into()));
-                bail!("at {}, {}", directory.format_charger(charger), TariffError::Loss { payout, price });
-            }
-        }
-    }
-    Ok(())
 }
 
 /// Signs each rate that its chargers do not have from `start_time` on, and returns how many those are.
@@ -72,51 +44,13 @@ fn change_rates(
     rates.retain(|&(chargers, rate)| {
         chargers.iter().any(|&charger| drafts.list_payout_schedule(charger, start_time) != [(start_time, rate)])
     });
-    for (chargers, rate) in rates.iter().filter_map(|&(chargers, rate)| Some((chargers, rate?))) {
+    for rate in rates.iter().filter_map(|&(_, rate)| rate) {
         ensure!(rate <= MAX_PRICE_MINOR, "payout_minor_per_kwh={rate} exceeds {MAX_PRICE_MINOR}");
-        if !allows_loss {
-            require_margin(context, chargers, rate, start_time.max(context.time))?;
-        }
+        // A rate cannot be checked before the first price.
+        Prices::new(&context.books.treasury).get_currency()?;
     }
-    if !context.is_dry_run {
-        let changes = rates.iter().flat_map(|&(chargers, rate)| chargers.iter().map(move |&id| (start_time, rate, id)));
-        TariffSigner::new(&mut context.books.office).sign_host_payouts(changes, context.time)?;
-    }
-    Ok(rates.len())
-}
-
-/// Gives each charger whose host differs from `former_hosts` the rates of that host's other chargers, or none.
-///
-/// A host is only renamed, and keeps their rates, if a new payee takes the earnings of `reassigned_chargers` and no
-/// charger in service is left under the former name.
-pub(crate) fn follow_hosts(
-    context: &mut Context,
-    former_hosts: &BTreeMap<ChargerId, String>,
-    reassigned_chargers: &BTreeSet<ChargerId>,
-) -> anyhow::Result<()> {
-    let (drafts, start_time) = (TariffDrafts::new(&context.books.office), round_to_entry_time(context, context.time));
-    if context.is_dry_run || drafts.get_directory().get_tariffs().list_host_payouts().next().is_none() {
-        return Ok(());
-    }
-    let siblings = HashMap::<_, _>::from_iter(former_hosts.iter().map(|(&id, payee)| (compute_match_key(payee), id)));
-    let (hosts, mut changes) = (SaleTermIndex::new(&context.books.treasury).list_hosts()?, Vec::new());
-    let active_hosts = hosts.iter().filter(|&(&charger, _)| !drafts.get_directory().is_retired(charger));
-    let active_keys = HashSet::<_>::from_iter(active_hosts.map(|(_, payee)| compute_match_key(payee)));
-    for (charger, payee) in hosts {
-        let (former_host, sibling) = (former_hosts.get(&charger), siblings.get(&compute_match_key(&payee)));
-        // A restored office may learn of a host after the rate that it has signed for them.
-        let is_same_host = former_host.is_none_or(|former_host| {
-            reassigned_chargers.contains(&charger) && !active_keys.contains(&compute_match_key(former_host))
-        });
-        if former_host == Some(&payee) || is_same_host && sibling.is_none() {
-            continue;
-        }
-        let schedule = sibling.map_or(vec![(start_time, None)], |&id| drafts.list_payout_schedule(id, start_time));
-        if schedule != drafts.list_payout_schedule(charger, start_time) {
-            changes.extend(schedule.into_iter().map(|(start_time, rate)| (start_time, rate, charger)));
-        }
-    }
-    Ok(TariffSigner::new(&mut context.books.office).sign_host_payouts(changes, context.time)?)
+    let changes = rates.iter().flat_map(|&(chargers, rate)| chargers.iter().map(move |&id| (start_time, rate, id)));
+    sign_price_records(context, draft_host_payouts(changes), allows_loss).map(|()| rates.len())
 }
 
 /// Replaces the host's earlier rates, scheduled ones included.
@@ -161,33 +95,20 @@ impl Command for ImportHostRates {
     fn run(self, context: &mut Context) -> anyhow::Result<ImportSummary> {
         let (start_time, hosts) = (begin_change(context, self.effective_time)?, load_host_chargers(context)?);
         let currency = Prices::new(&context.books.treasury).get_currency()?;
-        let table = Table::decode(&self.file.name, &self.file.bytes, &["payee", "payout_per_kwh"])?;
-        let (mut rates, mut row_numbers) = (Vec::new(), HashMap::new());
-        let report = table.visit_all_rows(|row| -> Result<(), TreasuryError> {
-            let [payee_cell, rate_cell] = ["payee", "payout_per_kwh"].map(|column| row.get_cell(column));
-            require_unscheduled_row(row)?;
+        let columns = ["payee", "payout_per_kwh"];
+        let (rates, summary) = read_import_rows(&self.file, columns, "", |row, [payee_cell, rate_cell]| {
             let key = compute_match_key(payee_cell.require_text()?);
             let chargers = hosts.get(&key).ok_or_else(|| payee_cell.reject("is the host of no charger"))?;
-            if let Some(first) = row_numbers.insert(key, row.get_number()) {
-                return Err(payee_cell.reject(format!("is in row {first} too")).into());
-            }
             let mut rate = None;
             if !rate_cell.require_text()?.eq_ignore_ascii_case(NO_TARIFF_NAME) {
                 row.require_all_decimals("payout_per_kwh")?;
                 let amount_minor = rate_cell.parse_amount(currency.decimal_places, &currency.code)?;
                 rate = Some(u32::try_from(amount_minor).map_err(|_| rate_cell.reject("is negative or too large"))?);
             }
-            rates.push((chargers.as_slice(), rate));
-            Ok(())
+            Ok((chargers.as_slice(), rate))
         })?;
-        let changed_count = change_rates(context, rates, start_time, self.allows_loss)?;
-        Ok(ImportSummary {
-            row_count: report.row_count,
-            changed_count,
-            unchanged_count: row_numbers.len() - changed_count,
-            ignored_columns: report.ignored_columns,
-            ..ImportSummary::default()
-        })
+        let changed_count = change_rates(context, rates.into_iter().collect(), start_time, self.allows_loss)?;
+        Ok(count_changes(summary, changed_count))
     }
 }
 

@@ -7,11 +7,12 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context as _, ensure};
-use cowbridge_office::HostEventKind;
+use cowbridge_office::{HostEvent, HostEventKind, TariffSigner};
 use cowbridge_treasury::banking::ListFile;
 use cowbridge_treasury::{CsvImporter, ImportSummary, PaymentImporter, SaleTermIndex, Tenures};
 use serde::{Deserialize, Serialize};
 
+use crate::host_rate_moves::HostSnapshot;
 use crate::languages::parse_setting;
 use crate::{Bookkeeper, Command, Context};
 
@@ -81,18 +82,24 @@ impl Command for ImportChargers {
     fn run(self, context: &mut Context) -> anyhow::Result<ImportSummary> {
         // The names are checked against the database's copy of the roster.
         context.books.refresh_chargers(context.time)?;
-        let (Self(file), time, Bookkeeper { office, treasury, .. }) = (self, context.time, &mut *context.books);
+        let (Self(file), time, Bookkeeper { office, treasury, .. }) = (self, context.time, &*context.books);
         Tenures::new(treasury).apply_records(office)?;
-        let former_hosts = SaleTermIndex::new(treasury).list_hosts()?;
+        let former_hosts = HostSnapshot::load(context)?;
         let mut summary = CsvImporter::new(treasury).import_sites(&file.name, &file.bytes, time)?;
-        let mut reassigned_chargers = std::collections::BTreeSet::new();
-        for (charger, events) in std::mem::take(&mut summary.host_events).iter().filter(|_| !context.is_dry_run) {
-            if events.iter().any(|event| matches!(event.kind, HostEventKind::Reassignment { .. })) {
-                reassigned_chargers.insert(*charger);
+        let host_events = std::mem::take(&mut summary.host_events);
+        let is_reassignment = |event: &HostEvent| matches!(event.kind, HostEventKind::Reassignment { .. });
+        let reassigned = host_events.iter().filter(|(_, events)| events.iter().any(is_reassignment));
+        // A refusal must precede the first signature.
+        let rate_records = former_hosts.draft_rate_changes(context, &reassigned.map(|(id, _)| *id).collect())?;
+        if !context.is_dry_run {
+            for (charger, events) in &host_events {
+                context.books.office.sign_host_events(*charger, events, time)?;
             }
-            office.sign_host_events(*charger, events, time)?;
+            TariffSigner::new(&mut context.books.office).sign_records(rate_records, time)?;
+            let directory = context.books.office.get_node().get_replica().get_directory();
+            SaleTermIndex::new(&context.books.treasury).apply_host_payouts(directory, time)?;
         }
-        crate::host_rates::follow_hosts(context, &former_hosts, &reassigned_chargers).map(|()| summary)
+        Ok(summary)
     }
 }
 

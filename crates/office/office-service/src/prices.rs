@@ -4,6 +4,7 @@ use anyhow::ensure;
 use cowbridge_treasury::{Currency, Prices, Tariff, TariffState};
 use serde::{Deserialize, Serialize};
 
+use crate::margins::PriceList;
 use crate::tariffs::{renew_tariffs, require_renewable_tariffs};
 use crate::{Command, Context};
 
@@ -49,7 +50,7 @@ pub struct SetPrice {
     pub vat_basis_points: Option<u32>,
     /// `None` for now.
     pub effective_time: Option<i64>,
-    /// Confirms a payout rate above the price.
+    /// Confirms a price below the payout rate, or below a host's own.
     pub allows_loss: bool,
 }
 
@@ -81,7 +82,9 @@ impl Command for SetPrice {
             .find_currency()?
             .map(|_| Prices::new(treasury).get_tariff_at(start_time))
             .transpose()?;
+        let former_prices = PriceList::load(context, &[])?;
         let tariff = Prices::new(treasury).set_tariff(&self.currency, tariff, context.time)?;
+        former_prices.require_margins(context, &[], self.allows_loss)?;
         let mut rows = Prices::new(treasury).list_tariffs(context.time)?.into_iter();
         let next = rows.find(|row| match row.state {
             TariffState::Scheduled => row.tariff.effective_time > start_time,
@@ -104,6 +107,8 @@ impl Command for SetPrice {
 #[derive(Deserialize, Serialize)]
 pub struct WithdrawPrice {
     pub id: u32,
+    /// Confirms a price below a host's own rate.
+    pub allows_loss: bool,
 }
 
 impl Command for WithdrawPrice {
@@ -111,7 +116,9 @@ impl Command for WithdrawPrice {
     const SUPPORTS_DRY_RUN: bool = true;
 
     fn run(self, context: &mut Context) -> anyhow::Result<Tariff> {
+        let former_prices = PriceList::load(context, &[])?;
         let tariff = Prices::new(&context.books.treasury).withdraw_tariff(self.id, context.time)?;
+        former_prices.require_margins(context, &[], self.allows_loss)?;
         renew_tariffs(context, None).map(|()| tariff)
     }
 }

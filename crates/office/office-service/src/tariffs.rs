@@ -4,16 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context as _, bail, ensure};
 pub use cowbridge_office::NO_TARIFF_NAME;
-use cowbridge_office::{ConnectorTariffs, PriceBasis, TariffChange, TariffDrafts, TariffSigner};
-use cowbridge_protocol::{ChargerId, NamedTariff, TariffPrices, TariffVersion, TimeWindow};
-use cowbridge_tables::{Row, Table, TableError};
+use cowbridge_office::{
+    ConnectorTariffs, PriceBasis, TariffChange, TariffDrafts, TariffSigner, draft_assignments, draft_default_tariff,
+};
+use cowbridge_protocol::{ChargerId, NamedTariff, PublicRecord, TariffPrices, TariffVersion, TimeWindow};
+use cowbridge_tables::{Cell, Row, Table, TableError};
 use cowbridge_treasury::{ChargerIndex, DAY_S, ImportSummary, Prices, TariffState, Treasury, TreasuryError};
 use serde::{Deserialize, Serialize};
 
 use crate::imports::InputFile;
+use crate::margins::sign_price_records;
 use crate::{Command, Context};
 
-fn load_price_basis(treasury: &Treasury, time: i64) -> anyhow::Result<PriceBasis> {
+pub(crate) fn load_price_basis(treasury: &Treasury, time: i64) -> anyhow::Result<PriceBasis> {
     let currency = Prices::new(treasury).get_currency()?;
     let mut rows = Prices::new(treasury).list_tariffs(time)?;
     rows.retain(|row| matches!(row.state, TariffState::InForce | TariffState::Scheduled));
@@ -43,7 +46,7 @@ pub(crate) fn begin_change(context: &mut Context, effective_time: Option<i64>) -
 }
 
 /// Fails if `row` is a scheduled change in an exported list. An import has one start, so it would apply too early.
-pub(crate) fn require_unscheduled_row(row: &Row) -> Result<(), TableError> {
+fn require_unscheduled_row(row: &Row) -> Result<(), TableError> {
     let cell = row.get_cell("from");
     match cell.parse_optional(|cell| cell.require_text())? {
         Some(text) if !text.eq_ignore_ascii_case("now") => {
@@ -52,6 +55,31 @@ pub(crate) fn require_unscheduled_row(row: &Row) -> Result<(), TableError> {
         }
         _ => Ok(()),
     }
+}
+
+/// Returns the key and the value that `parse_row` gives each row, and a summary in which no row has changed. The error for
+/// a repeated key names the first of `columns`, and ends with `repetition_suffix`.
+pub(crate) fn read_import_rows<K: Ord, V>(
+    file: &InputFile,
+    columns: [&'static str; 2],
+    repetition_suffix: &str,
+    parse_row: impl Fn(&Row, [Cell; 2]) -> Result<(K, V), TreasuryError>,
+) -> anyhow::Result<(BTreeMap<K, V>, ImportSummary)> {
+    let (table, mut rows) = (Table::decode(&file.name, &file.bytes, &columns)?, BTreeMap::new());
+    let report = table.visit_all_rows(|row| -> Result<(), TreasuryError> {
+        require_unscheduled_row(row)?;
+        let (key, value) = parse_row(row, columns.map(|column| row.get_cell(column)))?;
+        let Some((first, _)) = rows.insert(key, (row.get_number(), value)) else { return Ok(()) };
+        Err(row.get_cell(columns[0]).reject(format!("is in row {first} too{repetition_suffix}")).into())
+    })?;
+    let (row_count, ignored_columns) = (report.row_count, report.ignored_columns);
+    let summary = ImportSummary { row_count, unchanged_count: rows.len(), ignored_columns, ..ImportSummary::default() };
+    Ok((rows.into_iter().map(|(key, (_, value))| (key, value)).collect(), summary))
+}
+
+/// Completes the summary of [`read_import_rows`].
+pub(crate) fn count_changes(summary: ImportSummary, changed_count: usize) -> ImportSummary {
+    ImportSummary { changed_count, unchanged_count: summary.unchanged_count - changed_count, ..summary }
 }
 
 /// Fails if the base prices in the treasury have outdated a tariff that a hold keeps the office from signing again.
@@ -82,11 +110,8 @@ pub(crate) fn renew_tariffs(context: &mut Context, min_age_s: Option<i64>) -> an
     Ok(())
 }
 
-fn sign_tariff(context: &mut Context, tariff: NamedTariff) -> anyhow::Result<NamedTariff> {
-    if !context.is_dry_run {
-        TariffSigner::new(&mut context.books.office).sign_tariff(tariff.clone(), context.time)?;
-    }
-    Ok(tariff)
+fn sign_tariff(context: &mut Context, tariff: NamedTariff, allows_loss: bool) -> anyhow::Result<NamedTariff> {
+    sign_price_records(context, vec![PublicRecord::DefineTariff(tariff.clone())], allows_loss).map(|()| tariff)
 }
 
 /// Parses times such as `22:00-06:00`, and returns a window with `prices`.
@@ -111,7 +136,7 @@ pub struct SetTariff {
     pub effective_time: Option<i64>,
     /// See [`TariffChange::time_zone`].
     pub time_zone: Option<String>,
-    /// Confirms a payout rate above its price.
+    /// Confirms a price below its payout rate, or below a host's own.
     pub allows_loss: bool,
 }
 
@@ -127,7 +152,7 @@ impl Command for SetTariff {
             TariffChange { name, version, time_zone, allows_loss },
         );
         let tariff = TariffDrafts::new(&context.books.office).draft_change(change, &basis, context.time)?;
-        sign_tariff(context, tariff)
+        sign_tariff(context, tariff, allows_loss)
     }
 }
 
@@ -135,6 +160,8 @@ impl Command for SetTariff {
 #[derive(Deserialize, Serialize)]
 pub struct WithdrawTariff {
     pub name: String,
+    /// Confirms a price below a host's own rate.
+    pub allows_loss: bool,
 }
 
 impl Command for WithdrawTariff {
@@ -145,7 +172,7 @@ impl Command for WithdrawTariff {
         begin_change(context, None)?;
         let basis = load_price_basis(&context.books.treasury, context.time)?;
         let tariff = TariffDrafts::new(&context.books.office).draft_withdrawal(&self.name, &basis, context.time)?;
-        sign_tariff(context, tariff)
+        sign_tariff(context, tariff, self.allows_loss)
     }
 }
 
@@ -154,12 +181,11 @@ fn assign_tariffs(
     context: &mut Context,
     mut changes: BTreeMap<ChargerId, ConnectorTariffs>,
     start_time: i64,
+    allows_loss: bool,
 ) -> anyhow::Result<BTreeSet<ChargerId>> {
-    let office = &mut context.books.office;
-    changes.retain(|&charger, tariffs| !TariffDrafts::new(office).has_assignments(charger, tariffs, start_time));
-    if !context.is_dry_run {
-        TariffSigner::new(office).sign_assignments(&changes, start_time, context.time)?;
-    }
+    let drafts = TariffDrafts::new(&context.books.office);
+    changes.retain(|&charger, tariffs| !drafts.has_assignments(charger, tariffs, start_time));
+    sign_price_records(context, draft_assignments(&changes, start_time, context.time), allows_loss)?;
     Ok(changes.into_keys().collect())
 }
 
@@ -174,6 +200,8 @@ pub struct AssignTariff {
     pub connector: u16,
     /// `None` for now.
     pub effective_time: Option<i64>,
+    /// Confirms a price below a host's own rate.
+    pub allows_loss: bool,
 }
 
 impl Command for AssignTariff {
@@ -194,13 +222,12 @@ impl Command for AssignTariff {
                     let (charger, _) = charger.ok_or(TreasuryError::UnknownCharger(charger_name))?;
                     changes.insert(charger, ConnectorTariffs::from([(self.connector, name.clone())]));
                 }
-                assign_tariffs(context, changes, start_time)?;
+                assign_tariffs(context, changes, start_time, self.allows_loss)?;
             }
             None => {
                 ensure!(self.connector == 0, "the default tariff applies to all connectors, not to {}", self.connector);
-                if !context.is_dry_run {
-                    TariffSigner::new(&mut context.books.office).sign_default(name, start_time, context.time)?;
-                }
+                let record = draft_default_tariff(name, start_time, context.time);
+                sign_price_records(context, vec![record], self.allows_loss)?;
             }
         }
         Ok(tariff)
@@ -212,6 +239,8 @@ impl Command for AssignTariff {
 pub struct ImportTariffs {
     pub file: InputFile,
     pub effective_time: Option<i64>,
+    /// Confirms a price below a host's own rate.
+    pub allows_loss: bool,
 }
 
 impl Command for ImportTariffs {
@@ -221,31 +250,21 @@ impl Command for ImportTariffs {
     fn run(self, context: &mut Context) -> anyhow::Result<ImportSummary> {
         let (start_time, drafts) =
             (begin_change(context, self.effective_time)?, TariffDrafts::new(&context.books.office));
-        let table = Table::decode(&self.file.name, &self.file.bytes, &["charger_id", "tariff"])?;
-        let (mut changes, mut row_numbers) = (BTreeMap::<_, ConnectorTariffs>::new(), BTreeMap::new());
-        let report = table.visit_all_rows(|row| -> Result<(), TreasuryError> {
-            let [charger_cell, tariff_cell] = ["charger_id", "tariff"].map(|column| row.get_cell(column));
-            require_unscheduled_row(row)?;
+        let (columns, suffix) = (["charger_id", "tariff"], ", with the same connector");
+        let (rows, summary) = read_import_rows(&self.file, columns, suffix, |row, [charger_cell, tariff_cell]| {
             let connector = row.get_cell("connector").parse_optional(|cell| cell.parse_integer())?.unwrap_or(0);
             let charger = ChargerIndex::new(&context.books.treasury).find_charger(charger_cell.require_text()?)?;
             let (charger, _) = charger.ok_or_else(|| charger_cell.reject("is not in the roster"))?;
             let name = drafts.resolve_name(tariff_cell.require_text()?);
             let name = name.map_err(|_| tariff_cell.reject(format!("is neither a tariff nor {NO_TARIFF_NAME}")))?;
-            if let Some(first) = row_numbers.insert((charger, connector), row.get_number()) {
-                return Err(charger_cell.reject(format!("is in row {first} too, with the same connector")).into());
-            }
-            changes.entry(charger).or_default().insert(connector, name);
-            Ok(())
+            Ok(((charger, connector), name))
         })?;
-        let changed = assign_tariffs(context, changes, start_time)?;
-        let changed_count = row_numbers.keys().filter(|(charger, _)| changed.contains(charger)).count();
-        Ok(ImportSummary {
-            row_count: report.row_count,
-            changed_count,
-            unchanged_count: row_numbers.len() - changed_count,
-            ignored_columns: report.ignored_columns,
-            ..ImportSummary::default()
-        })
+        let mut changes = BTreeMap::<_, ConnectorTariffs>::new();
+        for (&(charger, connector), name) in &rows {
+            changes.entry(charger).or_default().insert(connector, name.clone());
+        }
+        let changed = assign_tariffs(context, changes, start_time, self.allows_loss)?;
+        Ok(count_changes(summary, rows.keys().filter(|(charger, _)| changed.contains(charger)).count()))
     }
 }
 

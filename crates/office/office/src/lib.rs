@@ -95,6 +95,7 @@ pub use settlement::{SettlementReport, Settlements};
 pub use signing::{Committed, EpochLease};
 pub use tariffs::{
     ConnectorTariffs, NO_TARIFF_NAME, PriceBasis, TariffChange, TariffDrafts, TariffError, TariffSigner,
+    draft_assignments, draft_default_tariff, draft_host_payouts,
 };
 pub use text::{normalize_identifier, normalize_text};
 pub use validators::{PlanPublisher, ValidatorSets, ValleyValidators};

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cowbridge_protocol::{
-    ChargerId, ChargerList, Directory, HostPayouts, LedgerFormat, NamedTariff, PublicRecord, Record, RecordNumber,
-    TariffAssignment, TariffVersion, UtcOffsets,
+    ChargerId, ChargerList, Directory, HostPayouts, LedgerFormat, NamedTariff, PublicRecord, Record, RecordContent,
+    RecordNumber, TariffAssignment, TariffVersion, UtcOffsets,
 };
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -168,6 +168,16 @@ impl<'a> TariffDrafts<'a> {
         self.office.node.get_replica().get_directory()
     }
 
+    /// Returns the directory as it would be if the office signed `records` next.
+    pub fn preview_records(self, records: &[PublicRecord]) -> Directory {
+        let mut directory = self.get_directory().clone();
+        for (number, record) in (0..=RecordNumber::MAX).rev().zip(records.iter().rev()) {
+            directory
+                .apply_record(&Record { value: RecordContent::new_public(number, record), signature: None }.into());
+        }
+        directory
+    }
+
     /// Names ignore case.
     pub fn find_tariff(self, name: &str) -> Option<&'a NamedTariff> {
         let name = normalize_text(name).to_lowercase();
@@ -281,6 +291,39 @@ impl<'a> TariffDrafts<'a> {
     }
 }
 
+/// `None` ends the default tariff.
+pub fn draft_default_tariff(name: Option<String>, start_time: i64, time: i64) -> PublicRecord {
+    PublicRecord::AssignTariff(TariffAssignment { name, signing_time: time, start_time, chargers: None, connector: 0 })
+}
+
+/// Returns one record per tariff and connector. Those of whole chargers come first, so the others override them.
+pub fn draft_assignments(
+    changes: &BTreeMap<ChargerId, ConnectorTariffs>,
+    start_time: i64,
+    time: i64,
+) -> Vec<PublicRecord> {
+    let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
+    for (&charger, tariffs) in changes {
+        tariffs.iter().for_each(|key| _ = groups.entry(key).or_default().insert(charger));
+    }
+    Vec::from_iter(groups.into_iter().map(|((&connector, name), chargers)| {
+        let (name, chargers) = (name.clone(), Some(ChargerList::new(&chargers)));
+        PublicRecord::AssignTariff(TariffAssignment { name, signing_time: time, start_time, chargers, connector })
+    }))
+}
+
+/// Each of `rates` is a start time, a payout in minor units per kWh and a charger. Returns one record per start time.
+pub fn draft_host_payouts(rates: impl IntoIterator<Item = (i64, Option<u32>, ChargerId)>) -> Vec<PublicRecord> {
+    let mut groups = BTreeMap::<_, BTreeMap<_, BTreeSet<_>>>::new();
+    for (start_time, rate, charger) in rates {
+        groups.entry(start_time).or_default().entry(rate).or_default().insert(charger);
+    }
+    Vec::from_iter(groups.into_iter().map(|(start_time, rates)| {
+        let rates = rates.into_iter().map(|(rate, chargers)| (rate, ChargerList::new(&chargers))).collect();
+        PublicRecord::SetHostPayouts(HostPayouts { start_time, rates })
+    }))
+}
+
 pub struct TariffSigner<'a> {
     office: &'a mut Office,
 }
@@ -290,53 +333,19 @@ impl<'a> TariffSigner<'a> {
         Self { office }
     }
 
-    fn sign_records(&mut self, records: impl IntoIterator<Item = PublicRecord>, time: i64) -> Result<(), OfficeError> {
-        TariffDrafts::new(self.office).require_format()?;
-        records.into_iter().try_for_each(|record| self.office.sign_public(&record, time).map(drop))
+    /// `records` are tariffs, assignments and hosts' rates.
+    pub fn sign_records(
+        &mut self,
+        records: impl IntoIterator<Item = PublicRecord>,
+        time: i64,
+    ) -> Result<(), OfficeError> {
+        records.into_iter().try_for_each(|record| {
+            TariffDrafts::new(self.office).require_format()?;
+            self.office.sign_public(&record, time).map(drop)
+        })
     }
 
     pub fn sign_tariff(&mut self, tariff: NamedTariff, time: i64) -> Result<(), OfficeError> {
         self.sign_records([PublicRecord::DefineTariff(tariff)], time)
-    }
-
-    /// `None` ends the default tariff.
-    pub fn sign_default(&mut self, name: Option<String>, start_time: i64, time: i64) -> Result<(), OfficeError> {
-        let assignment = TariffAssignment { name, signing_time: time, start_time, chargers: None, connector: 0 };
-        self.sign_records([PublicRecord::AssignTariff(assignment)], time)
-    }
-
-    /// Signs one record per tariff and connector. Those of whole chargers come first, so the others override them.
-    pub fn sign_assignments(
-        &mut self,
-        changes: &BTreeMap<ChargerId, ConnectorTariffs>,
-        start_time: i64,
-        time: i64,
-    ) -> Result<(), OfficeError> {
-        let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
-        for (&charger, tariffs) in changes {
-            tariffs.iter().for_each(|key| _ = groups.entry(key).or_default().insert(charger));
-        }
-        let records = groups.into_iter().map(|((&connector, name), chargers)| {
-            let (name, chargers) = (name.clone(), Some(ChargerList::new(&chargers)));
-            PublicRecord::AssignTariff(TariffAssignment { name, signing_time: time, start_time, chargers, connector })
-        });
-        self.sign_records(records, time)
-    }
-
-    /// Each of `rates` is a start time, a payout in minor units per kWh and a charger. It signs one record per start time.
-    pub fn sign_host_payouts(
-        &mut self,
-        rates: impl IntoIterator<Item = (i64, Option<u32>, ChargerId)>,
-        time: i64,
-    ) -> Result<(), OfficeError> {
-        let mut groups = BTreeMap::<_, BTreeMap<_, BTreeSet<_>>>::new();
-        for (start_time, rate, charger) in rates {
-            groups.entry(start_time).or_default().entry(rate).or_default().insert(charger);
-        }
-        let records = groups.into_iter().map(|(start_time, rates)| {
-            let rates = rates.into_iter().map(|(rate, chargers)| (rate, ChargerList::new(&chargers))).collect();
-            PublicRecord::SetHostPayouts(HostPayouts { start_time, rates })
-        });
-        self.sign_records(records, time)
     }
 }

@@ -23,6 +23,7 @@ pub use accounting::disputes::{Dispute, DisputeError, DisputedForgiveness, Dispu
 pub use accounting::forgiven_debts::{ForgivenDebt, ForgivenDebts};
 pub use accounting::grants::{Grant, Grants, OwedGrant};
 pub use accounting::host_statement::{HostStatement, HostStatements, Organization, PayoutCorrection, StatementSummary};
+pub use accounting::host_timelines::HostTimelines;
 pub use accounting::hosts::{HostChange, HostError};
 pub use accounting::journal::{Account, AccountBalance, Journal};
 pub use accounting::money::{Currency, Prices, Tariff, TariffRow, TariffState, format_decimal};

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cowbridge_office::{ConnectorTariffs, Office, PriceBasis, TariffChange, TariffDrafts, TariffSigner};
+use cowbridge_office::{
+    ConnectorTariffs, Office, PriceBasis, TariffChange, TariffDrafts, TariffSigner, draft_assignments,
+};
 use cowbridge_protocol::{AllowanceNotification, TariffPrices, TariffVersion, TimeWindow};
 use cowbridge_scenario::{BASE_PRICE_PERCENT, ChargerTariff, NIGHT_MINUTES, Scenario};
 
@@ -34,7 +36,7 @@ pub(crate) fn assign_tariffs(office: &mut Office, rows: &[ChargerTariff], time: 
         changes.insert(charger, ConnectorTariffs::from([(0, Some(name))]));
     }
     if !changes.is_empty() {
-        TariffSigner::new(office).sign_assignments(&changes, time, time)?;
+        TariffSigner::new(office).sign_records(draft_assignments(&changes, time, time), time)?;
     }
     Ok(())
 }

@@ -8,6 +8,7 @@ use cowbridge_treasury::{Currency, Tariff, TariffRow, format_decimal};
 use super::Client;
 use super::money::{parse_code, parse_percent};
 use super::output::{Output, Table};
+use super::tariff::LossOption;
 use crate::units::{format_time, parse_time};
 
 #[derive(clap::Subcommand)]
@@ -20,6 +21,8 @@ pub enum Command {
     WithdrawPrice {
         /// An ID from `office prices`
         id: u32,
+        #[command(flatten)]
+        loss: LossOption,
     },
 }
 
@@ -43,17 +46,16 @@ pub struct PriceArguments {
     /// When it takes effect, such as 2027-04-01 [default: now]
     #[arg(long, value_name = "DATE", value_parser = parse_time)]
     effective: Option<i64>,
-    /// Confirm a payout rate above the price
-    #[arg(long)]
-    allow_loss: bool,
+    #[command(flatten)]
+    loss: LossOption,
 }
 
 pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
     match command {
         Command::SetPrice(arguments) => set_price(client, arguments),
         Command::Prices => list_prices(client),
-        Command::WithdrawPrice { id } => {
-            let tariff = client.call(WithdrawPrice { id })?;
+        Command::WithdrawPrice { id, loss: LossOption { allows_loss } } => {
+            let tariff = client.call(WithdrawPrice { id, allows_loss })?;
             Ok(Output::new(&tariff, format!("Withdrew the price from {}", format_time(tariff.effective_time))))
         }
     }
@@ -88,7 +90,7 @@ fn set_price(client: &Client, arguments: PriceArguments) -> anyhow::Result<Outpu
     let PriceArguments { price_minor_per_kwh, payout_minor_per_kwh, vat_basis_points, decimal_places, .. } = arguments;
     let currency = Currency { code: arguments.currency, decimal_places };
     let [price, payout] = [price_minor_per_kwh, payout_minor_per_kwh].map(|minor| currency.format_amount(minor.into()));
-    let (effective_time, allows_loss) = (arguments.effective, arguments.allow_loss);
+    let (effective_time, allows_loss) = (arguments.effective, arguments.loss.allows_loss);
     let change = client.call(SetPrice {
         currency: currency.clone(),
         price_minor_per_kwh,

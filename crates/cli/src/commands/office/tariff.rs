@@ -27,6 +27,13 @@ pub struct Start {
     effective_time: Option<i64>,
 }
 
+#[derive(clap::Args)]
+pub struct LossOption {
+    /// Confirm that a host gets more for a kWh than it costs
+    #[arg(long = "allow-loss")]
+    pub allows_loss: bool,
+}
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Define a tariff, or change its prices. It applies to the chargers that it is assigned to
@@ -46,12 +53,15 @@ pub enum Command {
         time_zone: Option<String>,
         #[command(flatten)]
         start: Start,
-        /// Confirm a payout rate above its price
-        #[arg(long)]
-        allow_loss: bool,
+        #[command(flatten)]
+        loss: LossOption,
     },
     /// Cancel the prices of a tariff that have not taken effect
-    Withdraw { name: String },
+    Withdraw {
+        name: String,
+        #[command(flatten)]
+        loss: LossOption,
+    },
     /// Give chargers a tariff
     Assign {
         /// The tariff's name, or none
@@ -67,6 +77,8 @@ pub enum Command {
         default: bool,
         #[command(flatten)]
         start: Start,
+        #[command(flatten)]
+        loss: LossOption,
     },
     /// Give chargers their tariffs from a file
     Import {
@@ -74,6 +86,8 @@ pub enum Command {
         file: PathBuf,
         #[command(flatten)]
         start: Start,
+        #[command(flatten)]
+        loss: LossOption,
     },
     /// Give a host a payout rate that replaces those of the tariffs and of the base price
     SetHostRate {
@@ -87,9 +101,8 @@ pub enum Command {
         none: bool,
         #[command(flatten)]
         start: Start,
-        /// Confirm a payout rate above a price
-        #[arg(long)]
-        allow_loss: bool,
+        #[command(flatten)]
+        loss: LossOption,
     },
     /// Give hosts their payout rates from a file
     ImportHostRates {
@@ -97,9 +110,8 @@ pub enum Command {
         file: PathBuf,
         #[command(flatten)]
         start: Start,
-        /// Confirm a payout rate above a price
-        #[arg(long)]
-        allow_loss: bool,
+        #[command(flatten)]
+        loss: LossOption,
     },
     /// List the tariffs with their prices
     List,
@@ -184,41 +196,56 @@ fn list_host_rates(client: &Client, csv: &CsvOption) -> anyhow::Result<Output> {
 pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> {
     let describe_tariff = |tariff: NamedTariff| Output::new(&tariff, format_tariff(&tariff));
     Ok(match command {
-        Command::Set { name, price_minor_per_kwh, payout_minor_per_kwh, windows, time_zone, start, allow_loss } => {
+        Command::Set { name, price_minor_per_kwh, payout_minor_per_kwh, windows, time_zone, start, loss } => {
             describe_tariff(client.call(SetTariff {
                 name,
                 standard_prices: TariffPrices { price_minor_per_kwh, payout_minor_per_kwh },
                 windows,
                 effective_time: start.effective_time,
                 time_zone,
-                allows_loss: allow_loss,
+                allows_loss: loss.allows_loss,
             })?)
         }
-        Command::Withdraw { name } => describe_tariff(client.call(WithdrawTariff { name })?),
-        Command::Assign { name, chargers, connector, default, start: Start { effective_time } } => {
+        Command::Withdraw { name, loss: LossOption { allows_loss } } => {
+            describe_tariff(client.call(WithdrawTariff { name, allows_loss })?)
+        }
+        Command::Assign {
+            name,
+            chargers,
+            connector,
+            default,
+            start: Start { effective_time },
+            loss: LossOption { allows_loss },
+        } => {
             let subject = if default { "all chargers without another one".into() } else { chargers.join(", ") };
             let subject = connector.map_or(subject.clone(), |number| format!("connector {number} of {subject}"));
             let (chargers, connector) = ((!default).then_some(chargers), connector.unwrap_or(0));
-            let tariff = client.call(AssignTariff { name, chargers, connector, effective_time })?;
+            let tariff = client.call(AssignTariff { name, chargers, connector, effective_time, allows_loss })?;
             let name = tariff.as_ref().map_or(NO_TARIFF_NAME, |tariff| &tariff.name);
             let start = format_start(effective_time);
             let text = format!("The tariff of {subject} is {name}, from {start} on. Print their labels again.");
             Output::new(&tariff, text)
         }
-        Command::Import { file, start: Start { effective_time } } => {
-            describe_import(client, &client.call(ImportTariffs { file: InputFile::read(&file)?, effective_time })?)?
-        }
-        Command::SetHostRate { payee, payout_minor_per_kwh, start: Start { effective_time }, allow_loss, .. } => {
-            let request =
-                SetHostRate { payee: payee.clone(), payout_minor_per_kwh, effective_time, allows_loss: allow_loss };
+        Command::Import { file, start: Start { effective_time }, loss: LossOption { allows_loss } } => describe_import(
+            client,
+            &client.call(ImportTariffs { file: InputFile::read(&file)?, effective_time, allows_loss })?,
+        )?,
+        Command::SetHostRate { payee, payout_minor_per_kwh, start: Start { effective_time }, loss, .. } => {
+            let request = SetHostRate {
+                payee: payee.clone(),
+                payout_minor_per_kwh,
+                effective_time,
+                allows_loss: loss.allows_loss,
+            };
             let (charger_count, currency) = (client.call(request)?, client.call(GetCurrency)?);
             let rate = payout_minor_per_kwh.map(|minor| format!("{} per kWh", currency.format_amount(minor.into())));
             let (rate, start) = (rate.unwrap_or("the payouts of the tariffs".into()), format_start(effective_time));
             let text = format!("{payee} gets {rate}, from {start} on. Chargers: {charger_count}");
             Output::new(&json!({ "charger_count": charger_count }), text)
         }
-        Command::ImportHostRates { file, start: Start { effective_time }, allow_loss } => {
-            let request = ImportHostRates { file: InputFile::read(&file)?, effective_time, allows_loss: allow_loss };
+        Command::ImportHostRates { file, start: Start { effective_time }, loss } => {
+            let request =
+                ImportHostRates { file: InputFile::read(&file)?, effective_time, allows_loss: loss.allows_loss };
             describe_import(client, &client.call(request)?)?
         }
         Command::List => list_tariffs(client)?,

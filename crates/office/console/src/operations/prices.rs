@@ -60,7 +60,7 @@ fn render_price_form(view: &View) -> anyhow::Result<Markup> {
             .with_type("date")
             .make_optional()
             .with_hint("Without it, the price applies at once."))
-        (render_checkbox(view, "allows_loss", "Allow a payout above the price"))
+        (render_loss_checkbox(view))
     })
 }
 
@@ -97,6 +97,10 @@ fn set_price(view: &View) -> anyhow::Result<Outcome> {
     Ok(Outcome::new("/prices", body))
 }
 
+pub(super) fn render_loss_checkbox(view: &View) -> Markup {
+    render_checkbox(view, "allows_loss", "Allow a payout above the price")
+}
+
 /// Each tariff has a label.
 fn render_tariffs(tariffs: impl IntoIterator<Item = (String, Tariff)>, currency: Option<&Currency>) -> Markup {
     let rows = tariffs.into_iter().map(|(label, tariff)| {
@@ -114,10 +118,15 @@ pub const WITHDRAW_PRICE: Operation = Operation {
     role: Role::Treasurer,
     has_preview: true,
     render_form: |view| {
-        Ok(html! { p { "The price before it then stays in force." } (render_hidden_input(view, "id")?) })
+        Ok(html! {
+            p { "The price before it then stays in force." }
+            (render_hidden_input(view, "id")?)
+            (render_loss_checkbox(view))
+        })
     },
     run: |view| {
-        let tariff = view.submit(WithdrawPrice { id: view.fields.parse_value("id")? })?;
+        let (id, allows_loss) = (view.fields.parse_value("id")?, view.fields.is_checked("allows_loss"));
+        let tariff = view.submit(WithdrawPrice { id, allows_loss })?;
         let mut rows = view.query(ListTariffs)?.into_iter();
         let previous =
             rows.rfind(|row| row.state != TariffState::Cancelled && row.tariff.effective_time < tariff.effective_time);

@@ -10,6 +10,7 @@ use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use maud::{Markup, html};
 
+use super::prices::render_loss_checkbox;
 use super::{Operation, Outcome, render_file_input, render_import_summary};
 use crate::format::{format_count, format_time};
 use crate::forms::{Input, render_checkbox, render_hidden_input, render_select};
@@ -168,7 +169,7 @@ fn render_tariff_form(view: &View) -> anyhow::Result<Markup> {
             .make_optional()
             .with_hint("For example Europe/Zurich. Without it, that of the other tariffs or of the office."))
         (render_date_input(view))
-        (render_checkbox(view, "allows_loss", "Allow a payout above the price"))
+        (render_loss_checkbox(view))
     })
 }
 
@@ -209,8 +210,17 @@ pub const WITHDRAW_TARIFF: Operation = Operation {
     title: "Withdraw the scheduled prices",
     role: Role::Treasurer,
     has_preview: true,
-    render_form: |view| Ok(html! { p { "The prices in force then stay." } (render_hidden_input(view, "name")?) }),
-    run: |view| create_tariff_outcome(view, &view.submit(WithdrawTariff { name: view.fields.require_text("name")? })?),
+    render_form: |view| {
+        Ok(html! {
+            p { "The prices in force then stay." }
+            (render_hidden_input(view, "name")?)
+            (render_loss_checkbox(view))
+        })
+    },
+    run: |view| {
+        let (name, allows_loss) = (view.fields.require_text("name")?, view.fields.is_checked("allows_loss"));
+        create_tariff_outcome(view, &view.submit(WithdrawTariff { name, allows_loss })?)
+    },
 };
 
 pub const ASSIGN_TARIFF: Operation = Operation {
@@ -228,6 +238,7 @@ pub const ASSIGN_TARIFF: Operation = Operation {
             (Input::new(view, "connector", "Connector").make_optional().with_hint("Without it, all connectors."))
             (render_checkbox(view, "is_default", "Instead, make it the tariff of all chargers that have no other"))
             (render_date_input(view))
+            (render_loss_checkbox(view))
         })
     },
     run: assign_tariff,
@@ -242,8 +253,8 @@ fn assign_tariff(view: &View) -> anyhow::Result<Outcome> {
     anyhow::ensure!(names == fields.find_text("chargers"), "name either chargers or all chargers, not both");
     let chargers = names.as_ref().map(|names| Vec::from_iter(names.split(',').map(|name| name.trim().to_owned())));
     let connector = fields.parse_optional("connector")?.unwrap_or(0);
-    let tariff =
-        view.submit(AssignTariff { name: fields.require_text("name")?, chargers, connector, effective_time })?;
+    let (name, allows_loss) = (fields.require_text("name")?, fields.is_checked("allows_loss"));
+    let tariff = view.submit(AssignTariff { name, chargers, connector, effective_time, allows_loss })?;
     let body = html! {
         (render_facts! {
             "Tariff" => tariff.as_ref().map_or(NO_TARIFF_NAME, |tariff| &tariff.name),
@@ -265,11 +276,12 @@ pub const IMPORT_TARIFFS: Operation = Operation {
     has_preview: true,
     render_form: |view| {
         let hint = "With the columns charger_id and tariff, and optionally connector.";
-        Ok(html! { (render_file_input(view, "CSV file", hint)) (render_date_input(view)) })
+        Ok(html! { (render_file_input(view, "CSV file", hint)) (render_date_input(view)) (render_loss_checkbox(view)) })
     },
     run: |view| {
         let (file, effective_time) = (view.fields.require_file()?, parse_effective_time(view)?);
-        Ok(Outcome::new("/prices", render_import_summary(&view.submit(ImportTariffs { file, effective_time })?)))
+        let request = ImportTariffs { file, effective_time, allows_loss: view.fields.is_checked("allows_loss") };
+        Ok(Outcome::new("/prices", render_import_summary(&view.submit(request)?)))
     },
 };
 
@@ -287,7 +299,7 @@ pub const SET_HOST_RATE: Operation = Operation {
                 .make_optional()
                 .with_hint("At all times of day. Without it, the host gets the payouts of the tariffs again."))
             (render_date_input(view))
-            (render_checkbox(view, "allows_loss", "Allow a payout above the price"))
+            (render_loss_checkbox(view))
         })
     },
     run: set_host_rate,
@@ -318,7 +330,7 @@ pub const IMPORT_HOST_RATES: Operation = Operation {
         Ok(html! {
             (render_file_input(view, "CSV file", "With the columns payee and payout_per_kwh, as 0.35 or none."))
             (render_date_input(view))
-            (render_checkbox(view, "allows_loss", "Allow a payout above the price"))
+            (render_loss_checkbox(view))
         })
     },
     run: |view| {

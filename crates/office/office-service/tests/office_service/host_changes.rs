@@ -45,7 +45,7 @@ pub fn set_host(cooperative: &Cooperative, payee: &str) {
 }
 
 /// Imports `payee` with the position of the handover, and returns the number of changed rows.
-fn set_host_at(cooperative: &Cooperative, payee: &str, first_entry: u32) -> usize {
+pub fn set_host_at(cooperative: &Cooperative, payee: &str, first_entry: u32) -> usize {
     cooperative.call(build_positioned_import(payee, first_entry)).changed_count
 }
 
@@ -54,7 +54,7 @@ fn build_positioned_import(payee: &str, first_entry: u32) -> ImportChargers {
 }
 
 /// Reads the length of the log at the charger.
-fn read_next_entry(cooperative: &Cooperative) -> u32 {
+pub fn read_next_entry(cooperative: &Cooperative) -> u32 {
     cooperative.chargers[5].get_node().get_replica().get_held_length(ChargerId(5))
 }
 

@@ -15,6 +15,7 @@ mod delivery;
 mod enrollment;
 mod forgiveness;
 mod host_changes;
+mod host_rates;
 mod imports;
 mod known_issues;
 mod known_issues_books;

@@ -101,6 +101,7 @@ fn create_closed_cooperative() -> Cooperative {
             chargers: Some(vec!["C5".into()]),
             connector: 0,
             effective_time: None,
+            allows_loss: false,
         });
         let phone = cooperative.clear_relay_cache(0);
         cooperative.visit_office(0);

@@ -42,7 +42,7 @@ pub fn build_tariff(price_minor_per_kwh: u32, payout_minor_per_kwh: u32) -> SetT
 
 pub fn build_assignment(name: &str, chargers: &[&str], connector: u16) -> AssignTariff {
     let chargers = Some(chargers.iter().map(|&name| name.into()).collect());
-    AssignTariff { name: name.into(), chargers, connector, effective_time: None }
+    AssignTariff { name: name.into(), chargers, connector, effective_time: None, allows_loss: false }
 }
 
 pub fn build_host_rate(payee: &str, payout_minor_per_kwh: Option<u32>) -> SetHostRate {
@@ -95,7 +95,7 @@ pub fn buy_with_clock_error(
     Some(contact.get_outcome().sale.clone()?.unwrap().terms.paid_wh)
 }
 
-fn list_host_rates(cooperative: &Cooperative) -> Vec<(String, Option<u32>)> {
+pub fn list_host_rates(cooperative: &Cooperative) -> Vec<(String, Option<u32>)> {
     cooperative.call(ListHostRates).into_iter().map(|row| (row.payee, row.payout_minor_per_kwh)).collect()
 }
 
@@ -159,7 +159,7 @@ fn tariff_keeps_its_price_in_money_when_the_base_price_changes() {
     cooperative.advance_time(DAY_S);
     cooperative.call(RunDuties);
     assert_eq!(cooperative.call(ListNamedTariffs).tariffs[0].signing_time, signing_time);
-    cooperative.assert_refusal(WithdrawTariff { name: "fast".into() }, "has no scheduled version");
+    cooperative.assert_refusal(WithdrawTariff { name: "fast".into(), allows_loss: false }, "has no scheduled version");
 }
 
 #[test]
@@ -208,7 +208,7 @@ fn replacement_inherits_only_what_was_signed_before_it() {
     let format_usage = || cooperative.call(ListNamedTariffs).format_usage("fast", |_| String::new());
     assert_eq!(format_usage(), "C5, C5-2");
     let file = build_file("charger_id,tariff\nC5,none\nC5-2,fast");
-    cooperative.call(ImportTariffs { file, effective_time: None });
+    cooperative.call(ImportTariffs { file, effective_time: None, allows_loss: false });
     assert_eq!(format_usage(), "C5-2");
 
     assert_eq!(list_host_rates(&cooperative), [("Dairy".into(), Some(25))]);
@@ -251,7 +251,7 @@ fn hold_refuses_a_new_base_price_that_tariffs_cannot_follow() {
 fn import_refuses_a_scheduled_row_of_an_exported_list() {
     let cooperative = create_priced_cooperative();
     let file = build_file("charger_id,connector,tariff,from\nC5,,fast,now\nC0,,fast,2027-06-01 00:00");
-    cooperative.assert_refusal(ImportTariffs { file, effective_time: None }, "2027-06-01 00:00");
+    cooperative.assert_refusal(ImportTariffs { file, effective_time: None, allows_loss: false }, "2027-06-01 00:00");
     let file = build_file("payee,payout_per_kwh,from\nDairy,0.25,2027-06-01 00:00");
     cooperative.assert_refusal(ImportHostRates { file, effective_time: None, allows_loss: false }, "start for one row");
 }
@@ -347,6 +347,7 @@ fn import_signs_only_changes_and_names_each_bad_row() {
     let build_import = |rows: &str| ImportTariffs {
         file: build_file(&format!("charger_id,connector,tariff\n{rows}")),
         effective_time: None,
+        allows_loss: false,
     };
     for (rows, expected_text) in [
         ("C0,,fast\nC9,,fast", "is not in the roster"),

@@ -237,7 +237,13 @@ fn guest_pays_a_tariff_with_a_voucher_from_before_a_price_change() {
         allows_loss: false,
     });
     let chargers = Some(vec!["C5".into()]);
-    cooperative.call(AssignTariff { name: "fast".into(), chargers, connector: 0, effective_time: None });
+    cooperative.call(AssignTariff {
+        name: "fast".into(),
+        chargers,
+        connector: 0,
+        effective_time: None,
+        allows_loss: false,
+    });
     cooperative.spread_updates();
     redeem_voucher(&mut cooperative, GUEST, &links[0]);
     cooperative.visit_office(GUEST);

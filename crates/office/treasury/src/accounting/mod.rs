@@ -8,6 +8,7 @@ pub(crate) mod disputes;
 pub(crate) mod forgiven_debts;
 pub(crate) mod grants;
 pub(crate) mod host_statement;
+pub(crate) mod host_timelines;
 pub(crate) mod hosts;
 pub(crate) mod journal;
 pub(crate) mod money;

@@ -12,7 +12,7 @@ use crate::accounting::sales::Session;
 use crate::{Result, Treasury};
 
 /// A session's start time is rounded down to this.
-const START_TIME_RESOLUTION_S: i64 = 60;
+pub(super) const START_TIME_RESOLUTION_S: i64 = 60;
 /// A charger whose sessions are final at the office within this time has a direct connection to it.
 const MAX_DIRECT_LATENCY_S: i64 = 600;
 

@@ -2,7 +2,7 @@
 
 use arbitrary::{Result, Unstructured};
 use cowbridge_node::RateReader;
-use cowbridge_office::{ConnectorTariffs, TariffSigner};
+use cowbridge_office::{ConnectorTariffs, TariffSigner, draft_assignments, draft_default_tariff, draft_host_payouts};
 use cowbridge_phone::PlugIn;
 use cowbridge_protocol::{
     ChargerId, ChargerList, DriverId, NamedTariff, Rate, TariffPrices, TariffVersion, TimeWindow, UtcOffsets,
@@ -19,7 +19,9 @@ const NAMES: [&str; 3] = ["fast", "", "none"];
 /// No sale debits more than the phone has shown, and the log states the rate of each receipt.
 pub fn fuzz_tariff_records(bytes: &[u8]) {
     let (mut cooperative, mut input) = (Cooperative::default(), Unstructured::new(bytes));
-    TariffSigner::new(&mut cooperative.office).sign_default(Some(NAMES[0].into()), 0, 0).unwrap();
+    TariffSigner::new(&mut cooperative.office)
+        .sign_records([draft_default_tariff(Some(NAMES[0].into()), 0, 0)], 0)
+        .unwrap();
     _ = (0..4).try_for_each(|_| {
         sign_records(&mut cooperative, &mut input)?;
         buy_energy(&mut cooperative, &mut input)
@@ -86,9 +88,9 @@ fn sign_records(cooperative: &mut Cooperative, input: &mut Unstructured) -> Resu
     if input.arbitrary()? {
         let name = input.arbitrary::<bool>()?.then_some((*input.choose(&NAMES)?).to_owned());
         let changes = [(CHARGER, ConnectorTariffs::from([(generate_number(input)? as u16, name)]))].into();
-        signer.sign_assignments(&changes, generate_time(input)?, time).unwrap();
+        signer.sign_records(draft_assignments(&changes, generate_time(input)?, time), time).unwrap();
         let rate = input.arbitrary::<bool>()?.then_some(generate_number(input)?);
-        signer.sign_host_payouts([(generate_time(input)?, rate, CHARGER)], time).unwrap();
+        signer.sign_records(draft_host_payouts([(generate_time(input)?, rate, CHARGER)]), time).unwrap();
     }
     Ok(())
 }

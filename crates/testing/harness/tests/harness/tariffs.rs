@@ -4,6 +4,7 @@ use cowbridge_harness::{Cooperative, Exchange, OPENING_WH, ScriptedCharger, run_
 use cowbridge_node::RateReader;
 use cowbridge_office::{
     AllowanceIssuer, Balances, ConnectorTariffs, PriceBasis, TariffChange, TariffDrafts, TariffSigner,
+    draft_assignments,
 };
 use cowbridge_phone::{BackupFile, Outcome, PhoneContact, PlugIn, PortableFile, PriceLimit};
 use cowbridge_protocol::{
@@ -39,7 +40,7 @@ fn set_tariff(cooperative: &mut Cooperative, name: &str, prices: [u32; 2]) {
 fn assign_tariff(cooperative: &mut Cooperative, name: &str, connector: u16) {
     let (changes, time) =
         ([(CHARGER, ConnectorTariffs::from([(connector, Some(name.into()))]))].into(), cooperative.time);
-    TariffSigner::new(&mut cooperative.office).sign_assignments(&changes, time, time).unwrap();
+    TariffSigner::new(&mut cooperative.office).sign_records(draft_assignments(&changes, time, time), time).unwrap();
 }
 
 fn inform_charger(cooperative: &mut Cooperative) {

@@ -1,0 +1,161 @@
+//! A host's own rate follows the sales that move to that host, and no change makes it a loss without confirmation.
+
+use cowbridge_office_service::host_rates::SetHostRate;
+use cowbridge_office_service::imports::ImportChargers;
+use cowbridge_office_service::money::ClosePeriod;
+use cowbridge_office_service::prices::{SetPrice, WithdrawPrice};
+use cowbridge_office_service::tariffs::{AssignTariff, ImportTariffs, SetTariff, WithdrawTariff};
+use cowbridge_treasury::DAY_S;
+
+use crate::cooperative::{Cooperative, build_file, build_price};
+use crate::host_changes::{correct_host, read_next_entry, set_host, set_host_at};
+use crate::payout_audit::assert_audits_pass;
+use crate::tariffs::{
+    build_assignment, build_host_rate, build_tariff, charge_car, create_priced_cooperative, list_host_rates,
+    list_payouts,
+};
+
+/// The host of C0, which has the base price of 0.40.
+const OTHER_HOST: &str = "Member host 0";
+
+fn build_flat_tariff(name: &str, price_minor_per_kwh: u32) -> SetTariff {
+    SetTariff { name: name.into(), windows: Vec::new(), ..build_tariff(price_minor_per_kwh, 10) }
+}
+
+#[test]
+fn price_below_a_hosts_rate_needs_confirmation_once() {
+    let cooperative = create_priced_cooperative();
+    cooperative.call(build_host_rate("Dairy", Some(28)));
+    cooperative.call(build_flat_tariff("fast", 28));
+    let expected_text = "at C5, a host would get 0.28 CHF for a kWh that costs 0.26 CHF";
+    cooperative.assert_refusal(build_flat_tariff("fast", 26), expected_text);
+    cooperative.call(SetTariff { allows_loss: true, ..build_flat_tariff("fast", 26) });
+    cooperative.call(build_flat_tariff("fast", 27));
+    cooperative.assert_refusal(build_flat_tariff("fast", 26), expected_text);
+
+    cooperative.call(build_host_rate(OTHER_HOST, Some(35)));
+    cooperative.assert_refusal(build_price(34, 30), "at C0, a host would get 0.35 CHF");
+    let change = cooperative.call(SetPrice { allows_loss: true, ..build_price(34, 30) });
+    assert_eq!(change.previous.unwrap().price_minor_per_kwh, 40);
+}
+
+#[test]
+fn cheaper_tariff_for_a_hosts_charger_needs_confirmation() {
+    let cooperative = create_priced_cooperative();
+    cooperative.call(build_host_rate(OTHER_HOST, Some(35)));
+    let expected_text = "at C0, a host would get 0.35 CHF for a kWh that costs 0.30 CHF";
+    let effective_time = Some(cooperative.advance_time(0) + DAY_S);
+    for assignment in [
+        build_assignment("fast", &["C1", "C0"], 0),
+        build_assignment("fast", &["C0"], 2),
+        AssignTariff { effective_time, ..build_assignment("fast", &["C0"], 0) },
+        AssignTariff { chargers: None, ..build_assignment("fast", &[], 0) },
+    ] {
+        cooperative.assert_refusal(assignment, expected_text);
+    }
+    let build_import =
+        |allows_loss| ImportTariffs { file: build_file("charger_id,tariff\nC0,fast"), effective_time, allows_loss };
+    cooperative.assert_refusal(build_import(false), expected_text);
+    assert_eq!(cooperative.call(build_import(true)).changed_count, 1);
+
+    cooperative.call(build_flat_tariff("fast", 60));
+    cooperative.call(build_host_rate("Dairy", Some(50)));
+    cooperative.assert_refusal(build_assignment("none", &["C5"], 0), "for a kWh that costs 0.40 CHF");
+}
+
+#[test]
+fn scheduled_loss_needs_confirmation_in_either_order() {
+    let cooperative = create_priced_cooperative();
+    let [first_time, second_time] = [1, 2].map(|day_count| Some(cooperative.advance_time(0) + day_count * DAY_S));
+    cooperative.call(SetTariff { effective_time: first_time, ..build_flat_tariff("fast", 20) });
+    cooperative.assert_refusal(build_host_rate("Dairy", Some(25)), "for a kWh that costs 0.20 CHF");
+
+    cooperative.call(SetTariff { effective_time: first_time, ..build_flat_tariff("fast", 60) });
+    cooperative.call(SetPrice { effective_time: first_time, ..build_price(60, 30) });
+    for payee in ["Dairy", OTHER_HOST] {
+        cooperative.call(SetHostRate { effective_time: second_time, ..build_host_rate(payee, Some(50)) });
+    }
+    cooperative.assert_refusal(WithdrawTariff { name: "fast".into(), allows_loss: false }, "at C5, a host would get");
+    cooperative.assert_refusal(WithdrawPrice { id: 2, allows_loss: false }, "at C0, a host would get");
+    cooperative.call(WithdrawTariff { name: "fast".into(), allows_loss: true });
+    cooperative.call(WithdrawPrice { id: 2, allows_loss: true });
+}
+
+#[test]
+fn import_refuses_a_host_whose_rate_exceeds_the_chargers_price() {
+    let mut cooperative = create_priced_cooperative();
+    cooperative.call(build_host_rate(OTHER_HOST, Some(35)));
+    let import = ImportChargers(build_file(&format!("charger_id,payee\nC5,{OTHER_HOST}")));
+    cooperative.assert_refusal(import, "at C5, the new host's own rate is 0.35 CHF for a kWh that costs 0.30 CHF");
+    charge_car(&mut cooperative, 10_000, 15_000);
+    cooperative.spread_updates();
+    assert_eq!(list_payouts(&cooperative, None), [("Dairy".into(), 10_000, 450)]);
+}
+
+/// Dairy has sold 1 kWh at its rate of 0.25. Then C5 went to [`OTHER_HOST`] by mistake, whose rate is 0.10.
+fn create_mistaken_cooperative() -> Cooperative {
+    let mut cooperative = create_priced_cooperative();
+    for (payee, rate) in [("Dairy", 25), (OTHER_HOST, 10), ("Member host 1", 20)] {
+        cooperative.call(build_host_rate(payee, Some(rate)));
+    }
+    charge_car(&mut cooperative, 1_000, 1_500);
+    set_host(&cooperative, OTHER_HOST);
+    cooperative
+}
+
+#[test]
+fn corrected_host_gets_their_own_rate_for_earlier_sales() {
+    for (payee, rate) in [("Inn", 45), ("Member host 1", 20), ("Dairy", 25)] {
+        for (is_booked_first, is_host_already) in [(true, false), (false, false), (true, true)] {
+            let mut cooperative = create_mistaken_cooperative();
+            charge_car(&mut cooperative, 10_000, 15_000);
+            is_booked_first.then(|| cooperative.spread_updates());
+            is_host_already.then(|| set_host(&cooperative, payee));
+            correct_host(&cooperative, payee);
+            charge_car(&mut cooperative, 2_000, 3_000);
+            cooperative.spread_updates();
+            let expected = match payee {
+                // A plain handover has ended the rate.
+                "Dairy" if is_host_already => vec![(payee.into(), 13_000, 11 * rate + 2 * 45)],
+                "Dairy" => vec![(payee.into(), 13_000, 13 * rate)],
+                _ => vec![("Dairy".into(), 1_000, 25), (payee.into(), 12_000, 12 * rate)],
+            };
+            assert_eq!(list_payouts(&cooperative, None), expected, "{payee} {is_booked_first} {is_host_already}");
+            cooperative.call(ClosePeriod::default());
+            assert_audits_pass(&cooperative);
+        }
+    }
+}
+
+#[test]
+fn correction_leaves_the_rates_of_a_closed_period() {
+    let mut cooperative = create_mistaken_cooperative();
+    charge_car(&mut cooperative, 10_000, 15_000);
+    cooperative.spread_updates();
+    cooperative.call(ClosePeriod::default());
+    charge_car(&mut cooperative, 2_000, 3_000);
+    cooperative.spread_updates();
+    correct_host(&cooperative, "Member host 1");
+    assert_eq!(list_payouts(&cooperative, None), [("Member host 1".into(), 2_000, 40)]);
+    assert_eq!(list_payouts(&cooperative, Some(1)), [("Dairy".into(), 1_000, 25), (OTHER_HOST.into(), 10_000, 100)]);
+    cooperative.call(ClosePeriod::default());
+    assert_audits_pass(&cooperative);
+}
+
+#[test]
+fn reading_gives_each_booked_sale_the_rate_of_its_host() {
+    for is_import_late in [true, false] {
+        let mut cooperative = create_mistaken_cooperative();
+        (!is_import_late).then(|| set_host(&cooperative, "Member host 1"));
+        charge_car(&mut cooperative, 10_000, 15_000);
+        let first_entry = read_next_entry(&cooperative);
+        charge_car(&mut cooperative, 2_000, 3_000);
+        cooperative.spread_updates();
+        cooperative.advance_time(600);
+        set_host_at(&cooperative, "Member host 1", first_entry);
+        let expected =
+            [("Dairy".into(), 1_000, 25), (OTHER_HOST.into(), 10_000, 100), ("Member host 1".into(), 2_000, 40)];
+        assert_eq!(list_payouts(&cooperative, None), expected, "is_import_late={is_import_late}");
+        assert_eq!(list_host_rates(&cooperative), [(OTHER_HOST.into(), Some(10)), ("Member host 1".into(), Some(20))]);
+    }
+}
