@@ -59,6 +59,19 @@ Three tariffs, assigned at random to 18,000 chargers, take 7.1 kB of records.
 | Hosts' rates | Public records that name chargers | Sealed records: an audit that holds no ledger key could not check them. The treasury alone: a restore would lose them |
 | The base price changes | The office signs each tariff again | A tariff in percent: a change of the base price would silently change every label |
 
+## Binding the logged rate to the quote
+
+It is still open. The lie gains the difference between two rates' shares of the debit, and without a confirmed loss never more than the cooperative's margin on that sale. None of these options was built.
+
+| Option | Bytes per session in the log | Verdict |
+| --- | --- | --- |
+| One hash chain per rate | 80 per change of a driver's rate | Far over the limit |
+| The rate in the number of links, modulo a constant | 0 | A link reveals all earlier ones, so the charger claims the neighbouring rate for 0.1 kWh less |
+| An 8-bit MAC of the rate, under a key of the wallet and the office | 1 | Any driver could frame a host with a wrong one, and a charger could omit it as for a phone of release 0.4.0 |
+| Pay each debit at the charger's lowest share | 0 | The lie gains nothing, but an honest host with a rate of 0.25 gets 0.125 by night |
+| Check the entry's time | 0 | A tampered charger can hold its entries back until the night, and no entry names the connector |
+| The receipt signs the rate, and a false one convicts | 0 | The best. It changes the wire format and the evidence, but no ledger format, so it can follow in any release. The evidence needs the block's earlier selections, and a mistake there convicts an honest charger |
+
 ## Losses, and sales that change their host
 
 A host's rate was compared with the prices only when it was set, and only for its start. Now every command that changes a price drafts its records, applies them to a copy of the directory, and compares each charger's loss before and after, at every scheduled time. Only a loss that grows needs confirmation. Refusing every loss would have made one confirmed loss block all later changes.
@@ -69,7 +82,7 @@ A host's rate was compared with the prices only when it was set, and only for it
 | Change the terms in the treasury alone | Rejected. The payout audit would report them, because the signed records say otherwise |
 | **Sign the rates again, from the start of the moved tenure** | Chosen. The import compares each charger's hosts over time, before and after, so `first_entry` needs no rule of its own. The records start after the last sale of a closed period, which keeps its audit valid |
 
-The records select sales by date. So a sale that a reading moves keeps the rate of its date if the office books it only after the import.
+The records select sales by date. So a sale that a reading moves keeps the rate of its date if the office books it only after the import. And a host's audit at their charger reports a wrong rate until the new record arrives there. The host's file could carry it, but then the office could pay by a record that it never publishes.
 
 ## Limits
 

@@ -27,6 +27,7 @@ The bytes of the rejected options are computed from the record layouts; none of 
 - **A block is policy, not validity.** A log cannot prove that it lacked a record. Revoking the credit of a voucher that was redeemed first would punish a buyer who may be honest, so the books hold it in doubt.
 - **The secure directory keeps the blocked hashes, not the numbers of their records.** With numbers, a charger that has lost its data directory would refuse all vouchers until those records return.
 - **Redemptions under a terminal head are booked.** With final entries only, an abandonment voided every voucher of the blocked weeks: it was neither credited nor reissued, and a new guest's sales were never paid to the host. Reissuing those vouchers instead is unsafe, because the lost validators may have made the entries final somewhere.
+- **A redemption that a retirement overtakes is booked if its voucher is valid nowhere else.** It needs the code, so a stolen charger key gains nothing, and no clerk has to decide. It waits for the decisions on its driver's late sales: otherwise the whole voucher would be replaced first, and a guest would owe the sales. The treasury stores it, because a restore can lose entries that are not final. Booking a blocked or reissued voucher too was rejected: a thief with the charger's key could redeem each a second time.
 - **No expiry.** No validity rule reads a clock, and other credit does not expire either.
 - **A page has ten vouchers,** so that its record stays below the 255 bytes that travel without a signature, and its link fits a QR code of 69 modules. Pages of 64 would save 5 bytes per voucher, and need about 125 modules.
 - **Codes derive from the office's secret, the batch and the number.** Stored random codes would be lost in a restore without a mirror, and would make every copy of the treasury worth their value.

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::debts::{Debt, LimitedAdvances, Loans, track_loan};
 use crate::late_sales::{
-    AcceptedSales, LateDebtChanges, sum_accepted_spending_wh, sum_late_debt_wh, sum_late_spending_wh,
+    AcceptedRedemptions, AcceptedSales, LateDebtChanges, sum_accepted_spending_wh, sum_late_debt_wh,
+    sum_late_redeemed_wh, sum_late_spending_wh,
 };
 use crate::{AbandonedLogs, Debts, LogEnding, Office, OfficeError, PendingLogs, Replacements};
 
@@ -139,6 +140,7 @@ pub(crate) struct Books {
     pub retirement_revision: u64,
     pub retirement_revision_time: i64,
     pub accepted_sales: AcceptedSales,
+    pub accepted_redemptions: AcceptedRedemptions,
     pub late_debt_changes: LateDebtChanges,
     pub flows: FlowTable,
     /// For an abandoned log, the number of checked entries up to its terminal head, and the vouchers that they redeem.
@@ -153,7 +155,7 @@ pub(crate) struct Books {
 
 impl Books {
     /// Returns the redemptions that the books count in the log of `state`.
-    fn get_vouchers<'a>(&'a self, state: &'a LogState) -> &'a RedeemedVouchers {
+    pub fn get_vouchers<'a>(&'a self, state: &'a LogState) -> &'a RedeemedVouchers {
         let terminal = self.terminal_vouchers.get(&state.get_log()).filter(|(length, _)| *length > state.get_length());
         terminal.map_or(state.get_vouchers(), |(_, vouchers)| vouchers)
     }
@@ -337,6 +339,7 @@ impl<'a> CreditPositions<'a> {
         let [redeemed_wh, final_redeemed_wh] = state.map_or([0; 2], |state| {
             [self.office.books.get_vouchers(state), state.get_vouchers()].map(|it| it.get_redeemed_wh(driver) as i64)
         });
+        let redeemed_wh = redeemed_wh + sum_late_redeemed_wh(self.office, driver, charger);
         let mut position = Position {
             outflow: flows.outflow,
             funded_wh: allocated_wh + flows.incoming_wh + redeemed_wh - replaced_wh,

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use cowbridge_protocol::{ChargerId, DriverId};
+use cowbridge_protocol::{ChargerId, DriverId, VoucherHash};
 use serde::Deserialize;
 
 use crate::debts::has_grant_after_theft;
@@ -30,6 +30,8 @@ pub struct LateEntries {
     pub closes: Vec<(ChargerId, PendingClose)>,
     /// In the order of their postings.
     pub debt_changes: Vec<(ChargerId, DebtChange)>,
+    /// The vouchers that checked entries redeem, unless a terminal head covers them.
+    pub redemptions: Vec<(ChargerId, VoucherHash, DriverId)>,
     /// The abandoned logs whose entries lie under a terminal head. The successor's validators have made that final, so
     /// their closes and authorized sales need no decision.
     pub ended_logs: Vec<ChargerId>,
@@ -48,6 +50,17 @@ pub struct AcceptedSale {
     pub has_late_payment: bool,
 }
 
+/// A redemption that a retirement has overtaken, and that the treasury has accepted.
+#[derive(Clone, Copy, Debug)]
+pub struct AcceptedRedemption {
+    pub charger: ChargerId,
+    pub hash: VoucherHash,
+    pub driver: DriverId,
+    pub amount_wh: u32,
+}
+
+pub(crate) type AcceptedRedemptions = BTreeMap<(DriverId, ChargerId), Vec<AcceptedRedemption>>;
+/// An account with only an accepted redemption has an empty list, so that the keys cover it.
 pub(crate) type AcceptedSales = BTreeMap<(DriverId, ChargerId), Vec<AcceptedSale>>;
 /// Of the overtaken entries, in the order of their postings.
 pub(crate) type LateDebtChanges = BTreeMap<(DriverId, ChargerId), Vec<DebtChange>>;
@@ -74,6 +87,17 @@ impl<'a> LateSales<'a> {
         }
     }
 
+    /// Call it after [`Self::set_accepted_sales`].
+    pub fn set_accepted_redemptions(&mut self, redemptions: Vec<AcceptedRedemption>) {
+        let books = &mut self.office.books;
+        books.accepted_redemptions.clear();
+        for redemption in redemptions {
+            let account = (redemption.driver, redemption.charger);
+            books.accepted_sales.entry(account).or_default();
+            books.accepted_redemptions.entry(account).or_default().push(redemption);
+        }
+    }
+
     /// Returns the sales and closes of enrolled drivers.
     pub fn list_late_entries(&mut self) -> Result<LateEntries, OfficeError> {
         self.office.catch_up_books()?;
@@ -83,6 +107,13 @@ impl<'a> LateSales<'a> {
             let is_ended = matches!(AbandonedLogs::new(office).find_ending(charger), Some(LogEnding::Terminal(_)));
             entries.ended_logs.extend((is_ended && !office.registry.is_stolen(charger)).then_some(charger));
             let checked_length = replica.get_checked_state(charger).map_or(0, |state| state.get_length());
+            if let Some(state) = replica.get_checked_state(charger) {
+                let counted = office.books.get_vouchers(&office.books.states[charger]);
+                let redemptions = state.get_vouchers().list_redemptions().filter(|(hash, driver)| {
+                    counted.find_redeemer(hash).is_none() && office.registry.members.contains_key(driver)
+                });
+                entries.redemptions.extend(redemptions.map(|(hash, driver)| (charger, hash, driver)));
+            }
             let PendingSales { sessions, closes, debt_changes } =
                 PendingEntries::new(office).list_pending_sales(charger);
             entries.debt_changes.extend(debt_changes.into_iter().map(|change| (charger, change)));
@@ -125,6 +156,14 @@ impl<'a> LateSales<'a> {
                 .find_ending(log)
                 .map_or_else(has_stopped, |ending| ending != LogEnding::Awaited)
     }
+}
+
+/// Returns what the driver's accepted redemptions at `charger` add to those that the ledger has since made final.
+pub(crate) fn sum_late_redeemed_wh(office: &Office, driver: DriverId, charger: ChargerId) -> i64 {
+    let Some(redemptions) = office.books.accepted_redemptions.get(&(driver, charger)) else { return 0 };
+    let counted = office.books.states.get(charger.to_index()).map(|state| office.books.get_vouchers(state));
+    let late = redemptions.iter().filter(|it| counted.is_none_or(|counted| counted.find_redeemer(&it.hash).is_none()));
+    late.map(|redemption| i64::from(redemption.amount_wh)).sum()
 }
 
 /// Returns what the driver's accepted sales at `charger` have spent, including those that have become final since.

@@ -70,7 +70,7 @@ pub use duties::{Duty, DutyKind, DutyOutcome, Hold, LedgerDuty, list_duties};
 pub use error::OfficeError;
 pub use fault_texts::{describe_fault, get_remedy};
 pub use host_changes::{ClosedEarnings, HostEvent, HostEventKind};
-pub use late_sales::{AcceptedSale, LateEntries, LateSale, LateSales};
+pub use late_sales::{AcceptedRedemption, AcceptedSale, LateEntries, LateSale, LateSales};
 pub use ledger_key::{LedgerKeyChanger, LedgerKeyStatus};
 pub use memory_lease::MemoryLease;
 pub use monitor::{ChargerActivity, FinalityMonitor, Timeouts};

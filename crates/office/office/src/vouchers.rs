@@ -90,6 +90,8 @@ impl<'a> Vouchers<'a> {
         let held_head = replica.get_hash(log, length).map(|hash| Claim { length, hash });
         let sealed_heads = replica.get_directory().get_plans().find_seal(log).unwrap_or_default();
         let mut hashes = HashSet::from_iter(state.get_vouchers().list_redemptions().map(|(hash, _)| hash));
+        let accepted = self.office.books.accepted_redemptions.values().flatten();
+        hashes.extend(accepted.filter(|redemption| redemption.charger == log).map(|redemption| redemption.hash));
         let mut replay_head = |head| {
             self.office.node.replay_claim(state, head, |entry| {
                 if entry.postings.iter().any(|posting| posting.kind.is_redemption()) {

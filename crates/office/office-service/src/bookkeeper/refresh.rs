@@ -54,8 +54,7 @@ impl Bookkeeper {
             cowbridge_treasury::SaleTermIndex::new(&books.treasury)
                 .apply_host_payouts(books.office.get_node().get_replica().get_directory(), time)?;
             Payouts::new(&books.treasury).withhold_unpaid_payouts(time)?;
-            LateSaleIndex::new(&books.treasury)
-                .store_late_entries(LateSales::new(&mut books.office).list_late_entries()?)?;
+            books.store_late_entries()?;
             SessionIndex::new(&books.treasury).book_late_closes(time)?;
             books.load_retirements()?;
             books.load_compensations()?;
@@ -125,6 +124,15 @@ impl Bookkeeper {
         BalanceIndex::new(treasury).store_awaited_recalls(CreditPositions::new(office).list_unrecalled_credit())?;
         MissingCredit::new(treasury).store_missing_credit(office, time)?;
         BalanceIndex::new(treasury).store_stranded_credit(Replacements::new(office).list_stranded_credit()?)
+    }
+
+    fn store_late_entries(&mut self) -> Result<()> {
+        let mut entries = LateSales::new(&mut self.office).list_late_entries()?;
+        // A lost record may have blocked or reissued a voucher.
+        if !entries.redemptions.is_empty() && self.require_all_records().is_err() {
+            entries.redemptions.clear();
+        }
+        LateSaleIndex::new(&self.treasury).store_late_entries(entries)
     }
 
     /// Returns `None` during a hold, when a grant or a transfer that has not come back yet looks like a surplus.

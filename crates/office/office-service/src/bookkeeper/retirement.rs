@@ -182,7 +182,9 @@ impl Bookkeeper {
         let (revision, revision_time) = notices.get_revision()?;
         replacements.set_retirement_revision(revision, revision_time);
         let index = LateSaleIndex::new(&self.treasury);
-        LateSales::new(&mut self.office).set_accepted_sales(index.list_accepted_sales()?, index.list_debt_changes()?);
+        let mut late_sales = LateSales::new(&mut self.office);
+        late_sales.set_accepted_sales(index.list_accepted_sales()?, index.list_debt_changes()?);
+        late_sales.set_accepted_redemptions(index.list_accepted_redemptions()?);
         Ok(())
     }
 

@@ -138,6 +138,7 @@ fn correction_leaves_the_rates_of_a_closed_period() {
     correct_host(&cooperative, "Member host 1");
     assert_eq!(list_payouts(&cooperative, None), [("Member host 1".into(), 2_000, 40)]);
     assert_eq!(list_payouts(&cooperative, Some(1)), [("Dairy".into(), 1_000, 25), (OTHER_HOST.into(), 10_000, 100)]);
+    cooperative.spread_updates();
     cooperative.call(ClosePeriod::default());
     assert_audits_pass(&cooperative);
 }

@@ -59,7 +59,7 @@ pub fn create_priced_cooperative() -> Cooperative {
 }
 
 /// Uses a clone that has just been at the office, so that the wallet moves no credit. Returns the sequence number.
-fn start_session(cooperative: &mut Cooperative, requested_wh: u32, expected_paid_wh: u32) -> u32 {
+pub fn start_session(cooperative: &mut Cooperative, requested_wh: u32, expected_paid_wh: u32) -> u32 {
     let phone = cooperative.clear_relay_cache(0);
     cooperative.visit_office(0);
     let terms = cooperative.plug_in(0, 5, requested_wh).expect("the charger sells");

@@ -60,7 +60,7 @@ fn build_decision(batch: &str, numbers: &str, decision: VoucherDecision) -> Deci
     DecideVouchers { batch: batch.into(), numbers: (!numbers.is_empty()).then(|| numbers.into()), decision }
 }
 
-pub fn list_states(cooperative: &Cooperative, batch: &str) -> Vec<&'static str> {
+fn list_states(cooperative: &Cooperative, batch: &str) -> Vec<&'static str> {
     cooperative.call(ListVouchers { batch: batch.to_lowercase() }).iter().map(|row| row.state.get_name()).collect()
 }
 
@@ -368,35 +368,67 @@ fn redemptions_in_a_blocked_log_are_booked_when_it_is_abandoned() {
     assert_eq!(cooperative.get_balances_minor([PrepaidCredit, SoldVouchers, Chargebacks, Losses]), [0; 4]);
 }
 
-/// The guest takes 20 kWh from a voucher at C5, which has been retired behind a closed road. Returns the batch.
-pub fn redeem_at_retired_charger() -> (Cooperative, String) {
+/// The guest takes `energy_wh` from a voucher at C5, which has been retired behind a closed road. The office has not
+/// heard of that yet. Returns the batch.
+fn redeem_at_retired_charger(energy_wh: u32) -> (Cooperative, String) {
     let mut cooperative = create_cooperative();
     cooperative.call(SetAutomaticPlans { is_automatic: false });
     let (batch, links) = issue_batch(&cooperative, 1);
     cooperative.call(build_decision(&batch, "", Sell));
     cooperative.spread_updates();
     redeem_voucher(&mut cooperative, GUEST, &links[0]);
-    cooperative.charge_car(GUEST, 5, 20_000);
+    (energy_wh > 0).then(|| cooperative.charge_car(GUEST, 5, energy_wh));
     cooperative.plug_in(GUEST, 5, 0);
     schedule_retirement(&cooperative, "C5", 0);
     assert_eq!(cooperative.call(RunDuties).retired_chargers, ["C5"]);
     (0..2).for_each(|_| _ = cooperative.spread_updates_among(0..5));
-    cooperative.plug_in(GUEST, 0, 0);
-    assert_eq!(cooperative.spread_updates_among(0..5).failures, []);
     (cooperative, batch)
 }
 
+fn carry_late_entries(cooperative: &mut Cooperative) {
+    cooperative.plug_in(GUEST, 0, 0);
+    (0..3).for_each(|_| assert_eq!(cooperative.spread_updates_among(0..5).failures, []));
+}
+
+/// Returns what the guest can buy at all chargers in service.
+fn spend_remaining_credit(cooperative: &mut Cooperative) -> u32 {
+    (0..5).filter_map(|charger| cooperative.plug_in(GUEST, charger, 100_000)).map(|terms| terms.paid_wh).sum()
+}
+
 #[test]
-fn late_sale_to_a_new_guest_waits_for_the_treasurer_and_pays_the_host() {
-    let (mut cooperative, _) = redeem_at_retired_charger();
+fn late_redemption_pays_for_its_accepted_sale_and_its_rest_is_replaced() {
+    let (mut cooperative, batch) = redeem_at_retired_charger(20_000);
+    carry_late_entries(&mut cooperative);
     assert_eq!(cooperative.call(ListLateSales).len(), 1);
+    assert_eq!(list_states(&cooperative, &batch), ["sold"]);
     cooperative.call(AcceptAuthorizedSales);
     for _ in 0..2 {
-        assert_eq!(cooperative.get_balances_minor([OwedToHosts]), [-600]);
+        let accounts = [OwedToHosts, PrepaidCredit, SoldVouchers, Overdrafts, Chargebacks, Losses];
+        assert_eq!(cooperative.get_balances_minor(accounts), [-600, -1_200, 0, 0, 0, 0]);
         cooperative.restart_office();
         assert_eq!(cooperative.spread_updates_among(0..5).failures, []);
     }
-    assert_eq!(cooperative.call(ListVoucherBatches)[0].stranded_count, 1);
+    assert_eq!(list_states(&cooperative, &batch), ["redeemed"]);
+    assert_eq!(cooperative.call(ListVoucherBatches)[0].stranded_count, 0);
+    assert_eq!(spend_remaining_credit(&mut cooperative), 30_000);
+    assert_eq!(cooperative.spread_updates_among(0..5).failures, []);
+    assert_eq!(cooperative.get_balances_minor([PrepaidCredit, Overdrafts, Chargebacks, Losses]), [0; 4]);
+}
+
+#[test]
+fn late_redemption_without_a_sale_is_replaced_unless_its_voucher_is_refunded() {
+    for (is_refunded, state, expected_wh) in [(false, "redeemed", 50_000), (true, "refunded", 0)] {
+        let (mut cooperative, batch) = redeem_at_retired_charger(0);
+        if is_refunded {
+            [Block, Refund]
+                .into_iter()
+                .for_each(|decision| _ = cooperative.call(build_decision(&batch, "1", decision)));
+        }
+        carry_late_entries(&mut cooperative);
+        assert_eq!(list_states(&cooperative, &batch), [state]);
+        assert_eq!(spend_remaining_credit(&mut cooperative), expected_wh);
+        assert_eq!(cooperative.get_balances_minor([SoldVouchers, Losses]), [0; 2]);
+    }
 }
 
 #[test]

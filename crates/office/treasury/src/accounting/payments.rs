@@ -259,7 +259,10 @@ impl<'a> Payments<'a> {
         if amount_wh == payment.amount_wh {
             return Ok(());
         }
-        self.treasury.execute("UPDATE payments SET amount_wh = ? WHERE id = ?", (amount_wh, payment.id))?;
+        self.treasury.execute(
+            "UPDATE payments SET amount_wh = ?1, copied_amount_wh = ?1 WHERE id = ?2",
+            (amount_wh, payment.id),
+        )?;
         let entry =
             Journal::new(self.treasury).begin_entry("payment repriced", time).with_party(&payment.format_owner());
         let entry = entry.with_reference(&payment.reference).with_energy(amount_wh - payment.amount_wh);
@@ -357,7 +360,7 @@ impl<'a> Payments<'a> {
         let (kind, match_key) = (<&str>::from(payment.kind), &payment.match_key);
         self.treasury.execute(
             "INSERT INTO payments
-             VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, (SELECT period FROM open_period), NULL, NULL, NULL, NULL, ?)",
+             VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, (SELECT period FROM open_period), NULL, NULL, NULL, NULL, ?, ?11)",
             (kind, reference, match_key, text, member_id, driver, payment.time, is_dated, amount_minor, value_minor, amount_wh, reason, time),
         )?;
         let payment = Payment { id: self.treasury.get_last_row_id(), ..payment };

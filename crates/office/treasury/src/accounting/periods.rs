@@ -70,9 +70,10 @@ impl<'a> Periods<'a> {
     /// Fails if a row of the open period disagrees with the totals. It reads every session of that period.
     pub fn require_intact_rows(self, progress: &ProgressTracker) -> Result<()> {
         progress.set_progress("checking sessions", 0, 1);
-        match Auditor::new(self.treasury).check_rows()?.is_empty() {
+        let period = self.resolve_period(None)?;
+        match Auditor::new(self.treasury).check_rows(period)?.is_empty() {
             true => Ok(()),
-            false => Err(TreasuryError::Unbalanced(self.resolve_period(None)?)),
+            false => Err(TreasuryError::Unbalanced(period)),
         }
     }
 
@@ -108,6 +109,6 @@ impl<'a> Periods<'a> {
         self.treasury.execute("INSERT INTO periods SELECT ?, ?, * FROM totals", (period, time))?;
         Withholdings::new(self.treasury, time).deduct_paid_closes(period)?;
         self.freeze_locations()?;
-        Reconciler::new(self.treasury).reconcile(Some(period), time)
+        Reconciler::new(self.treasury).summarize_books(Some(period), time)
     }
 }

@@ -116,22 +116,24 @@ impl<'a> SaleTermIndex<'a> {
         self.store_totals(totals)
     }
 
-    /// Returns the open period's totals as its sessions give them, and as they are stored.
-    pub(crate) fn recompute_totals(self) -> Result<[TariffTotals; 2]> {
-        let sql = "SELECT charger, tariff, energy_offset_wh, signed_wh, signed_thousandths FROM tariff_totals
-                   WHERE period IN open_period";
+    /// Returns the totals of `period` as its sessions give them, and as they are stored.
+    pub(crate) fn recompute_totals(self, period: u32) -> Result<[TariffTotals; 2]> {
+        let sql = "SELECT charger, tariff, energy_offset_wh, signed_wh, signed_thousandths FROM tariff_totals WHERE period = ?";
         let build_total = |(charger, tariff, energy_offset_wh, signed_wh, signed_thousandths)| {
             ((charger, tariff), TariffAmounts { energy_offset_wh, signed_wh, signed_thousandths })
         };
         let (stored, mut totals) =
-            (self.treasury.query_rows(sql, [])?.into_iter().map(build_total).collect(), TariffTotals::new());
+            (self.treasury.query_rows(sql, [period])?.into_iter().map(build_total).collect(), TariffTotals::new());
         if !self.is_empty()? {
             for (condition, is_late_close) in
-                [("period IN open_period", false), ("close_period IN open_period AND close_period > period", true)]
+                [("period = ?1", false), ("close_period = ?1 AND close_period > period", true)]
             {
-                let sql = format!("SELECT * FROM sessions WHERE {condition}");
+                let sql = format!(
+                    "SELECT charger, sequence, driver, start_time, paid_wh, tariff, duration_minutes,
+                            iif(close_period > ?1, NULL, returned_wh) AS returned_wh FROM sessions WHERE {condition}"
+                );
                 self.treasury
-                    .visit_rows(&sql, [], |row: Session| self.add_session(&mut totals, &row, is_late_close))?;
+                    .visit_rows(&sql, [period], |row: Session| self.add_session(&mut totals, &row, is_late_close))?;
             }
         }
         Ok([totals, stored])

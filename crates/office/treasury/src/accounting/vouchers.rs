@@ -3,12 +3,12 @@
 
 use std::collections::{HashMap, HashSet};
 
-use cowbridge_office::{AccountReader, Office, Vouchers, normalize_identifier};
+use cowbridge_office::{AcceptedRedemption, AccountReader, Office, Vouchers, normalize_identifier};
 use cowbridge_protocol::{ChargerId, DriverId, PrivateRecord, RecordNumber, VoucherHash};
 use serde_bytes::ByteBuf;
 
 use crate::reports::vouchers::{VoucherRow, VoucherState};
-use crate::{Account, Journal, Result, Treasury, VoucherReports};
+use crate::{Account, Journal, LateSaleIndex, Result, Treasury, VoucherReports};
 
 #[derive(Debug, thiserror::Error)]
 pub enum VoucherError {
@@ -169,9 +169,17 @@ impl<'a> VoucherBooks<'a> {
         Ok(())
     }
 
-    /// Books the final redemptions that are new. Call it after the balances of their drivers have been stored.
+    /// Books the final and the accepted redemptions that are new. Call it after the balances of their drivers have been stored.
     pub fn book_redemptions(self, office: &Office, time: i64) -> Result<()> {
-        let sql = "SELECT charger, count(*) FROM voucher_redemptions GROUP BY charger";
+        for AcceptedRedemption { charger, hash, driver, .. } in
+            LateSaleIndex::new(self.treasury).list_accepted_redemptions()?
+        {
+            if self.treasury.query_row("SELECT ? NOT IN (SELECT hash FROM voucher_redemptions)", [hash.0])? {
+                self.book_redemption(charger, hash, driver, time)?;
+            }
+        }
+        let sql = "SELECT charger, count(*) FROM voucher_redemptions
+                   WHERE hash NOT IN (SELECT hash FROM accepted_redemptions) GROUP BY charger";
         let booked_counts: HashMap<ChargerId, usize> = self.treasury.query_rows(sql, [])?.into_iter().collect();
         for (charger, redemptions) in Vouchers::new(office).list_redemptions() {
             if booked_counts.get(&charger) == Some(&redemptions.len()) {

@@ -297,7 +297,8 @@ impl<'a> BankTransactions<'a> {
             row.candidate_ids,
             row.counterpart_id,
             row.payment_key,
-            previous_state
+            previous_state,
+            row.amount_minor
         ];
         let sql = format!("REPLACE INTO bank_transactions VALUES (?{})", ", ?".repeat(values.len() - 1));
         self.treasury.execute(&sql, values).map(drop)

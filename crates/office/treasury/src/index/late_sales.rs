@@ -3,9 +3,12 @@
 
 use std::collections::{HashMap, HashSet};
 
-use cowbridge_office::{AcceptedSale, DebtChange, LateEntries, LateSale, PendingClose, PendingSession};
-use cowbridge_protocol::{ChargerId, DriverId};
+use cowbridge_office::{
+    AcceptedRedemption, AcceptedSale, DebtChange, LateEntries, LateSale, PendingClose, PendingSession,
+};
+use cowbridge_protocol::{ChargerId, DriverId, VoucherHash};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use crate::{Result, Treasury};
 
@@ -95,7 +98,7 @@ impl<'a> LateSaleIndex<'a> {
 
     /// Adds new sales and closes, and the closes and authorizations of known ones.
     pub fn store_late_entries(self, entries: LateEntries) -> Result<()> {
-        let LateEntries { sales, closes, debt_changes, ended_logs } = entries;
+        let LateEntries { sales, closes, debt_changes, redemptions, ended_logs } = entries;
         let entries = debt_changes.chunk_by(|left, right| (left.0, left.1.sequence) == (right.0, right.1.sequence));
         for (position, &(charger, change)) in entries.flat_map(|changes| (0_u32..).zip(changes)) {
             self.treasury.execute(
@@ -146,7 +149,27 @@ impl<'a> LateSaleIndex<'a> {
                 self.treasury.execute(sql, [charger])?;
             }
         }
-        Ok(())
+        redemptions.into_iter().try_for_each(|redemption| self.accept_redemption(redemption))
+    }
+
+    /// Only the holder of a code can redeem it, so a stolen charger key gains nothing from a voucher that is neither
+    /// blocked nor valid elsewhere. The rest of its credit is replaced at once, so it waits for the decisions on the
+    /// sales that it has paid for.
+    fn accept_redemption(self, (charger, hash, driver): (ChargerId, VoucherHash, DriverId)) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO accepted_redemptions
+                   SELECT hash, ?2, ?3 FROM voucher_hashes JOIN vouchers USING (batch, number, charger)
+                   WHERE hash = ?1 AND NOT is_blocked
+                   AND NOT EXISTS (SELECT 1 FROM late_sales WHERE charger = ?2 AND driver = ?3 AND state = 'open')";
+        self.treasury.execute(sql, (hash.0, charger, driver)).map(drop)
+    }
+
+    pub fn list_accepted_redemptions(self) -> Result<Vec<AcceptedRedemption>> {
+        let sql = "SELECT hash, late.charger, driver, amount_wh FROM accepted_redemptions AS late
+                   CROSS JOIN voucher_hashes USING (hash) CROSS JOIN voucher_batches USING (batch)";
+        let build_redemption = |(hash, charger, driver, amount_wh): (ByteBuf, _, _, _)| {
+            Ok(AcceptedRedemption { charger, hash: cowbridge_protocol::codec::decode(&hash)?, driver, amount_wh })
+        };
+        self.treasury.query_rows(sql, [])?.into_iter().map(build_redemption).collect()
     }
 
     /// Deletes the sales and closes that have become final without being accepted.

@@ -8,29 +8,46 @@ use crate::accounting::position::compute_position;
 use crate::accounting::position_inputs::InputReader;
 use crate::accounting::positions::compute_unsettled_minor;
 use crate::accounting::sales::{CHECKSUM_MODULUS, SalesTotal, Session};
-use crate::{Discrepancy, Members, Periods, Positions, Result, Treasury};
+use crate::{Discrepancy, Members, PeriodCloses, Periods, Positions, Result, Treasury};
 
-/// The sessions of one charger that the open period books, from a sequence number on. The primary key orders them, which
-/// spares a search per row from the index of periods. The `+` keeps SQLite from that index.
-const OPEN_SESSIONS_SQL: &str = "
-    SELECT charger, sequence, driver, start_time, tariff, 1, paid_wh - coalesce(returned_wh, 0), cost_minor - returned_minor,
-           vat_minor - returned_vat_minor FROM sessions WHERE charger = ? AND sequence >= ? AND +period = ?";
+/// The sessions of one charger in a range of sequence numbers, as the period `?4` books them. The primary key orders them,
+/// which spares a search per row from the index of periods. The `+` keeps SQLite from that index.
+const SESSIONS_SQL: &str = "
+    SELECT charger, sequence, driver, start_time, tariff, 1, paid_wh - iif(close_period > ?4, 0, coalesce(returned_wh, 0)),
+           cost_minor - iif(close_period > ?4, 0, returned_minor), vat_minor - iif(close_period > ?4, 0, returned_vat_minor)
+    FROM sessions WHERE charger = ?1 AND sequence BETWEEN ?2 AND ?3 AND +period = ?4";
 
-/// The sessions of which the open period books only the close.
+/// The sessions of which a period books only the close.
 const LATE_CLOSES_SQL: &str = "
     SELECT charger, sequence, driver, start_time, tariff, 0, -returned_wh, -returned_minor, -returned_vat_minor
     FROM sessions WHERE close_period = ? AND close_period > period";
 
-/// The accounts whose change in the open period is not the sum of their journal entries.
+/// The accounts whose change in a period is not the sum of their journal entries.
 const DIFFERENT_ACCOUNTS_SQL: &str = "
     WITH sums AS MATERIALIZED (
-        SELECT debit, credit, sum(amount_minor) AS amount_minor FROM journal WHERE period IN open_period GROUP BY debit, credit)
+        SELECT debit, credit, sum(amount_minor) AS amount_minor FROM journal WHERE period = ?1 GROUP BY debit, credit)
     SELECT 'account=' || account FROM (
         SELECT debit AS account, amount_minor FROM sums UNION ALL SELECT credit, -amount_minor FROM sums
-        UNION ALL SELECT account, -change_minor FROM account_totals WHERE period IN open_period)
+        UNION ALL SELECT account, -change_minor FROM account_totals WHERE period = ?1)
     GROUP BY account HAVING sum(amount_minor) != 0";
 
-/// The sums of the open period's rows of `sessions`.
+/// The payments of a period whose amounts differ from their journal entries.
+const DIFFERENT_PAYMENTS_SQL: &str = "
+    SELECT 'reference=' || reference FROM (
+        SELECT reference, sum(amount_minor) AS amount_minor FROM payments
+        WHERE period = ?1 AND kind IN ('bank', 'desk') GROUP BY reference HAVING count(void_kind) = 0)
+    JOIN (SELECT reference, sum(amount_minor) AS posted_minor FROM journal
+          WHERE period = ?1 AND kind = 'payment' AND credit IN ('uncollected_credit', 'chargebacks')
+          GROUP BY reference) USING (reference)
+    WHERE amount_minor != posted_minor";
+
+/// Each table with a copied amount, and the keys of the rows in which the copy differs.
+const COPIED_AMOUNTS: [(&str, &str); 2] = [
+    ("payments", "SELECT 'reference=' || reference FROM payments WHERE amount_wh != copied_amount_wh"),
+    ("bank_transactions", "SELECT 'id=' || id FROM bank_transactions WHERE amount_minor != copied_amount_minor"),
+];
+
+/// The sums of one period's rows of `sessions`.
 struct SessionSums {
     drivers: BTreeMap<DriverId, SalesTotal>,
     /// The number of sessions and their energy, per charger and tariff.
@@ -83,13 +100,13 @@ impl<'a> Auditor<'a> {
         Ok(discrepancies)
     }
 
-    fn sum_sessions(self) -> Result<SessionSums> {
-        let period = Periods::new(self.treasury).resolve_period(None)?;
-        let mut first_sequences = HashMap::<ChargerId, u32>::new();
+    fn sum_sessions(self, period: u32) -> Result<SessionSums> {
+        let mut ranges = HashMap::<ChargerId, (u32, u32)>::new();
         // SQLite would sort all rows for a `GROUP BY`.
         let sql = "SELECT charger, sequence FROM sessions WHERE period = ?";
         self.treasury.visit_rows(sql, [period], |(charger, sequence): (ChargerId, u32)| {
-            first_sequences.entry(charger).and_modify(|first| *first = sequence.min(*first)).or_insert(sequence);
+            let (first, last) = ranges.entry(charger).or_insert((sequence, sequence));
+            (*first, *last) = (sequence.min(*first), sequence.max(*last));
             Ok(())
         })?;
         let (mut drivers, mut chargers) = (HashMap::<_, SalesTotal>::new(), BTreeMap::<_, (i64, i64)>::new());
@@ -103,31 +120,30 @@ impl<'a> Auditor<'a> {
             *total = (total.0 + session_count, total.1 + energy_wh);
             Ok(())
         };
-        for (charger, sequence) in
-            self.treasury.progress.track("checking sessions", BTreeMap::from_iter(first_sequences))
-        {
-            self.treasury.visit_rows(OPEN_SESSIONS_SQL, (charger, sequence, period), &mut add_row)?;
+        for (charger, (first, last)) in self.treasury.progress.track("checking sessions", BTreeMap::from_iter(ranges)) {
+            self.treasury.visit_rows(SESSIONS_SQL, (charger, first, last, period), &mut add_row)?;
         }
         self.treasury.visit_rows(LATE_CLOSES_SQL, [period], add_row)?;
         Ok(SessionSums { drivers: drivers.into_iter().collect(), chargers })
     }
 
-    fn load_charger_totals(self) -> Result<BTreeMap<(ChargerId, u32), (i64, i64)>> {
+    fn load_charger_totals(self, period: u32) -> Result<BTreeMap<(ChargerId, u32), (i64, i64)>> {
         let sql = "SELECT charger, tariff, session_count, delivered_wh - coalesce(energy_wh, 0)
-                   FROM charger_totals LEFT JOIN unmatched_sales USING (period, charger, tariff) WHERE period IN open_period";
-        let rows = self.treasury.query_rows(sql, [])?.into_iter();
+                   FROM charger_totals LEFT JOIN unmatched_sales USING (period, charger, tariff) WHERE period = ?";
+        let rows = self.treasury.query_rows(sql, [period])?.into_iter();
         Ok(rows.map(|(charger, tariff, count, energy_wh)| ((charger, tariff), (count, energy_wh))).collect())
     }
 
     /// Takes the open period's sessions as they are, after a migration or the first tariff.
     pub fn store_baseline(self) -> Result<()> {
         self.treasury.execute("DELETE FROM unmatched_sales WHERE period IN open_period", [])?;
-        let sums = self.sum_sessions()?;
+        let period = Periods::new(self.treasury).resolve_period(None)?;
+        let sums = self.sum_sessions(period)?;
         for (driver, total) in sums.drivers {
             let sql = "UPDATE driver_totals SET checksum = ? WHERE period IN open_period AND driver = ?";
             self.treasury.execute(sql, (total.checksum, driver))?;
         }
-        for ((charger, tariff), (_, energy_wh)) in self.load_charger_totals()? {
+        for ((charger, tariff), (_, energy_wh)) in self.load_charger_totals(period)? {
             let unmatched_wh = energy_wh - sums.chargers.get(&(charger, tariff)).map_or(0, |total| total.1);
             let sql = "INSERT INTO unmatched_sales SELECT period, ?1, ?2, ?3 FROM open_period WHERE ?3 != 0";
             self.treasury.execute(sql, (charger, tariff, unmatched_wh))?;
@@ -135,36 +151,42 @@ impl<'a> Auditor<'a> {
         Ok(())
     }
 
-    /// Reads every session, payment and journal entry of the open period, and computes every member's position again.
-    pub fn check_rows(self) -> Result<Vec<Discrepancy>> {
-        let sums = self.sum_sessions()?;
-        let sql = "SELECT driver, delivered_wh, cost_minor, vat_minor, checksum % ? FROM driver_totals WHERE period IN open_period";
-        let build_total = |(driver, delivered_wh, cost_minor, vat_minor, checksum)| {
-            (driver, SalesTotal { delivered_wh, cost_minor, vat_minor, checksum })
-        };
-        let totals = self.treasury.query_rows(sql, [CHECKSUM_MODULUS])?.into_iter().map(build_total).collect();
-        let drivers = list_different_keys([&sums.drivers, &totals]).into_iter().map(|it| format!("driver={it}"));
-        let chargers = list_different_keys([&sums.chargers, &self.load_charger_totals()?]).into_iter();
-        let chargers = chargers.map(|(charger, tariff)| format!("charger={charger}, tariff={tariff}"));
-        let sql = "SELECT 'reference=' || reference FROM (
-                       SELECT reference, sum(amount_minor) AS amount_minor FROM payments
-                       WHERE period IN open_period AND kind IN ('bank', 'desk') GROUP BY reference HAVING count(void_kind) = 0)
-                   JOIN (SELECT reference, sum(amount_minor) AS posted_minor FROM journal
-                         WHERE period IN open_period AND kind = 'payment' AND credit IN ('uncollected_credit', 'chargebacks')
-                         GROUP BY reference) USING (reference)
-                   WHERE amount_minor != posted_minor";
-        let [computed, stored] = crate::SaleTermIndex::new(self.treasury).recompute_totals()?;
-        let priced = list_different_keys([&computed, &stored]).into_iter();
-        let priced = priced.map(|(charger, tariff)| format!("charger={charger}, tariff={tariff}"));
-        let discrepancies = [
-            describe_damage("sessions", "driver_totals", drivers.collect()),
-            describe_damage("charger_totals", "sessions", chargers.collect()),
-            describe_damage("tariff_totals", "sessions", priced.collect()),
-            describe_damage("payments", "the journal", self.treasury.query_rows(sql, [])?),
-            describe_damage("journal", "account_totals", self.treasury.query_rows(DIFFERENT_ACCOUNTS_SQL, [])?),
-            describe_damage("credit", "the members' positions", self.list_different_members()?),
-        ];
-        Ok(discrepancies.into_iter().flatten().collect())
+    /// Reads every session, payment and journal entry of `period`. For the open one it also checks all copied amounts,
+    /// and computes every member's position again. The sessions of a period that an earlier release has closed have
+    /// no checksums, and are not read.
+    pub fn check_rows(self, period: u32) -> Result<Vec<Discrepancy>> {
+        let is_open = period == Periods::new(self.treasury).resolve_period(None)?;
+        let mut discrepancies = Vec::new();
+        let mut add_damage = |table, basis, keys| discrepancies.extend(describe_damage(table, basis, keys));
+        if is_open || PeriodCloses::new(self.treasury).find_close(period)?.is_some() {
+            let sums = self.sum_sessions(period)?;
+            let sql =
+                "SELECT driver, delivered_wh, cost_minor, vat_minor, checksum % ? FROM driver_totals WHERE period = ?";
+            let build_total = |(driver, delivered_wh, cost_minor, vat_minor, checksum)| {
+                (driver, SalesTotal { delivered_wh, cost_minor, vat_minor, checksum })
+            };
+            let totals =
+                self.treasury.query_rows(sql, (CHECKSUM_MODULUS, period))?.into_iter().map(build_total).collect();
+            let drivers = list_different_keys([&sums.drivers, &totals]).into_iter().map(|it| format!("driver={it}"));
+            add_damage("sessions", "driver_totals", drivers.collect());
+            let [computed, stored] = crate::SaleTermIndex::new(self.treasury).recompute_totals(period)?;
+            for (table, keys) in [
+                ("charger_totals", list_different_keys([&sums.chargers, &self.load_charger_totals(period)?])),
+                ("tariff_totals", list_different_keys([&computed, &stored])),
+            ] {
+                let keys = keys.into_iter().map(|(charger, tariff)| format!("charger={charger}, tariff={tariff}"));
+                add_damage(table, "sessions", keys.collect());
+            }
+            add_damage("payments", "the journal", self.treasury.query_rows(DIFFERENT_PAYMENTS_SQL, [period])?);
+        }
+        add_damage("journal", "account_totals", self.treasury.query_rows(DIFFERENT_ACCOUNTS_SQL, [period])?);
+        if is_open {
+            for (table, sql) in COPIED_AMOUNTS {
+                add_damage(table, "what was entered", self.treasury.query_rows(sql, [])?);
+            }
+            add_damage("credit", "the members' positions", self.list_different_members()?);
+        }
+        Ok(discrepancies)
     }
 
     fn list_different_members(self) -> Result<Vec<String>> {

@@ -160,12 +160,12 @@ impl<'a> Reconciler<'a> {
         Self { treasury }
     }
 
-    /// Like [`Self::summarize_books`]. If that finds nothing, it reads every row of the open period.
+    /// Like [`Self::summarize_books`]. If that finds nothing, it reads every row of the period.
     pub fn reconcile(self, period: Option<u32>, time: i64) -> Result<Reconciliation> {
         self.treasury.read_atomically(|| {
             let mut books = self.summarize_books(period, time)?;
-            if books.close_time.is_none() && books.discrepancies.is_empty() {
-                books.discrepancies = Auditor::new(self.treasury).check_rows()?;
+            if books.discrepancies.is_empty() {
+                books.discrepancies = Auditor::new(self.treasury).check_rows(books.period)?;
                 books.is_balanced &= books.discrepancies.is_empty();
             }
             Ok(books)

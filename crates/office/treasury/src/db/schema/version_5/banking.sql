@@ -1,5 +1,11 @@
 -- Changes of version 5 to bank transactions, file mappings and transfers.
 
+-- Copies of two amounts that no other row implies, so that `reconcile` finds damage to either.
+ALTER TABLE bank_transactions ADD copied_amount_minor INTEGER;
+UPDATE bank_transactions SET copied_amount_minor = amount_minor;
+ALTER TABLE payments ADD copied_amount_wh INTEGER;
+UPDATE payments SET copied_amount_wh = amount_wh;
+
 -- What each pain.002 report has said about a transfer. `kind` is a `StatusKind`.
 CREATE TABLE transfer_statuses (
     end_to_end_id TEXT NOT NULL, report_id TEXT NOT NULL, kind TEXT NOT NULL, PRIMARY KEY (end_to_end_id, report_id, kind)

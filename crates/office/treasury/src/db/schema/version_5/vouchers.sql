@@ -35,6 +35,11 @@ BEGIN INSERT INTO member_changes VALUES (NULL, NEW.driver); END;
 CREATE TRIGGER index_voucher_entry AFTER INSERT ON journal WHEN NEW.kind = 'voucher redeemed'
 BEGIN INSERT INTO member_entries VALUES (NEW.party, NEW.entry); END;
 
+-- The redemptions that a retirement has overtaken, and that count all the same.
+CREATE TABLE accepted_redemptions (
+    hash BLOB PRIMARY KEY, charger INTEGER NOT NULL, driver INTEGER NOT NULL
+) STRICT, WITHOUT ROWID;
+
 CREATE TABLE voucher_settlements (
     reference TEXT PRIMARY KEY, seller TEXT NOT NULL COLLATE NOCASE, amount_minor INTEGER NOT NULL, time INTEGER NOT NULL
 ) STRICT;
