@@ -1,5 +1,7 @@
 """The treasurer abandons logs whose validators are destroyed, on the command line and in the console."""
 
+from urllib.parse import urljoin
+
 import pytest
 from console_page import confirm_preview, follow_links, log_in, submit_form
 from cooperative import STATION_PASSWORD, Cooperative
@@ -49,6 +51,31 @@ def test_charger_continues_in_successor_log(cooperative: Cooperative, page: Page
     spread_among_survivors(cooperative)
     assert cooperative.get_terms_wh() == [50_000, 50_000, 0, 0, 0]
     assert sorted(payout["payable_minor"] for payout in cooperative.run_office("payouts")) == [600, 900]
+
+
+@pytest.mark.parametrize("uses_console", [False, True])
+def test_credit_at_a_destroyed_charger_is_returned(cooperative: Cooperative, page: Page, uses_console: bool) -> None:
+    console = cooperative.start_all()
+    cooperative.fund_phone()
+    cooperative.spread_updates()
+    cooperative.run_office("activate-format", "--force")
+    for name in ["C0", "C1"]:
+        cooperative.stop_process(name)
+        cooperative.run_office("retire", name, "--destroyed")
+    cooperative.run_office("abandon-log", "--blocked")
+    assert cooperative.run_office("make-good-all", "--reason=Flood", "--dry-run")["compensated_wh"] == 50_000
+
+    if uses_console:
+        log_in(page, console)
+        page.goto(urljoin(page.url, "/proofs"))
+        follow_links(page, "Return all credit in doubt")
+        page.get_by_label("Reason").fill("Flood")
+        submit_form(page)
+        confirm_preview(page, "50.000 kWh")
+    else:
+        cooperative.run_office("make-good-all", "--reason=Flood")
+    assert [row["amount_wh"] for row in cooperative.run_office("make-goods")] == [50_000]
+    assert cooperative.run_office("make-good-all", "--reason=Flood")["compensated_wh"] == 0
 
 
 def test_station_meters_sessions_of_both_logs(cooperative: Cooperative) -> None:

@@ -41,6 +41,7 @@ pub(crate) fn format_action(action: &str) -> String {
         "Collect" => "IssueCreditForPayments",
         "ImportChargers" => "ImportHosts",
         "MakeGood" => "GiveCredit",
+        "MakeGoodAll" => "ReturnAllCreditInDoubt",
         "ReceiveRecords" => "GetRecordsBackFromAPhone",
         "Resume" => "FinishRestore",
         "RotateKey" => "ChangeWalletKey",

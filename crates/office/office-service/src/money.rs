@@ -4,8 +4,8 @@ use anyhow::ensure;
 use cowbridge_protocol::MAX_AMOUNT_WH;
 use cowbridge_treasury::banking::Decisions;
 use cowbridge_treasury::{
-    Correction, HostStatements, MakeGoodOutcome, Organization, Payments, Payouts, PeriodCloses, Periods,
-    Reconciliation, Reversal, Tenures,
+    CompensationSummary, Compensations, Correction, HostStatements, MakeGoodOutcome, Organization, Payments, Payouts,
+    PeriodCloses, Periods, Reconciliation, Reversal, Tenures,
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,25 @@ impl Command for MakeGood {
             &self.correction,
             context.time,
         )?)
+    }
+}
+
+/// Compensates all credit in doubt at retired chargers and abandoned logs.
+#[derive(Deserialize, Serialize)]
+pub struct MakeGoodAll {
+    pub reason: String,
+}
+
+impl Command for MakeGoodAll {
+    type Output = CompensationSummary;
+    const SUPPORTS_DRY_RUN: bool = true;
+
+    fn run(self, context: &mut Context) -> anyhow::Result<CompensationSummary> {
+        check_text("reason", &self.reason)?;
+        // The amounts come from the books, so a lost replacement grant or a missing entry would make them too high.
+        context.books.require_all_records()?;
+        context.books.refresh(context.time)?;
+        Ok(Compensations::new(&context.books.treasury).compensate_all_doubts(&self.reason, context.time)?)
     }
 }
 

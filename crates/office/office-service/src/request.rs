@@ -265,6 +265,7 @@ define_actions! {
     Command money::ClosePeriod,
     Command money::CorrectPayout,
     Command money::MakeGood,
+    Command money::MakeGoodAll,
     Command money::MarkPaid,
     Command money::RefundAccount,
     Command money::RefundPayment,

@@ -17,7 +17,9 @@ mod progress;
 mod recovery;
 mod reports;
 
-pub use accounting::compensations::{Compensations, MakeGoodOutcome, format_doubt_reference};
+pub use accounting::compensations::{
+    CompensationSummary, Compensations, MakeGoodOutcome, format_doubt_reference, format_next_doubt_reference,
+};
 pub use accounting::delivery::{COLLECTION_TIMEOUT_S, Deliveries};
 pub use accounting::disputes::{Dispute, DisputeError, DisputedForgiveness, Disputes, SessionKey};
 pub use accounting::forgiven_debts::{ForgivenDebt, ForgivenDebts};

@@ -2,8 +2,8 @@
 
 use anyhow::{Context, ensure};
 use cowbridge_office_service::money::{
-    ChargeBack, ClosePeriod, CorrectPayout, MakeGood, MarkPaid, RefundAccount, RefundPayment, ReleasePayout,
-    SetOrganization, VoidPayment,
+    ChargeBack, ClosePeriod, CorrectPayout, MakeGood, MakeGoodAll, MarkPaid, RefundAccount, RefundPayment,
+    ReleasePayout, SetOrganization, VoidPayment,
 };
 use cowbridge_office_service::reports::GetCurrency;
 use cowbridge_treasury::{Correction, MakeGoodOutcome, Organization, Reversal};
@@ -49,6 +49,12 @@ pub enum Command {
         amount_wh: u32,
         #[command(flatten)]
         correction: CorrectionOptions,
+    },
+    /// Return all credit in doubt at retired chargers and abandoned logs. Decide their late sales first
+    MakeGoodAll {
+        /// It appears on the members' statements
+        #[arg(long)]
+        reason: String,
     },
     /// Add to or subtract from a charger's payout in the open period
     CorrectPayout {
@@ -152,6 +158,19 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
                 &json!({ "amount_wh": amount_wh, "cost_minor": cost_minor, "compensated_wh": compensated_wh }),
                 text,
             ))
+        }
+        Command::MakeGoodAll { reason } => {
+            let summary = client.call(MakeGoodAll { reason })?;
+            let [compensated, skipped] = [summary.compensated_wh, summary.skipped_wh].map(format_energy);
+            let mut text = format!(
+                "Recorded {compensated} kWh for {} accounts, to be collected. It costs {}",
+                summary.driver_count,
+                client.call(GetCurrency)?.format_amount(summary.cost_minor)
+            );
+            if summary.skipped_wh > 0 {
+                text += &format!("\n{skipped} kWh stay in doubt, at convicted chargers or behind open late sales");
+            }
+            Ok(Output::new(&summary, text))
         }
         Command::CorrectPayout { charger, amount_minor, correction: CorrectionOptions { reference, reason } } => {
             let text = format!("Recorded the correction for {charger}");

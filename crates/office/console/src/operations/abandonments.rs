@@ -1,6 +1,7 @@
-//! Abandoning logs, and booking their late sales.
+//! Abandoning logs, booking their late sales, and returning their credit in doubt.
 
 use cowbridge_office_service::abandonment::{AbandonLogs, AbandonedLog};
+use cowbridge_office_service::money::MakeGoodAll;
 use cowbridge_office_service::retirement::AcceptAuthorizedSales;
 use cowbridge_treasury::Role;
 use maud::{Markup, html};
@@ -8,7 +9,7 @@ use maud::{Markup, html};
 use super::chargers::render_charger_form;
 use super::{Operation, Outcome};
 use crate::format::format_kwh;
-use crate::forms::render_checkbox;
+use crate::forms::{Input, render_checkbox};
 use crate::view::View;
 use crate::widgets::{render_cells, render_facts, render_table};
 
@@ -76,6 +77,34 @@ pub const ACCEPT_LATE_SALES: Operation = Operation {
                 "Closes of final payments" => close_count,
             })
             p { "The members are billed, and the hosts are paid. A member whose credit was replaced owes its value." }
+        };
+        Ok(Outcome::new("/proofs", body))
+    },
+};
+
+pub const MAKE_GOOD_ALL: Operation = Operation {
+    path: "/proofs/make-good-all",
+    parent_path: "/proofs",
+    title: "Return all credit in doubt",
+    role: Role::Treasurer,
+    has_preview: true,
+    render_form: |view| {
+        Ok(html! {
+            p { "First wait for the last receipts, and decide the late sales. A member owes a sale that is accepted later." }
+            (Input::new(view, "reason", "Reason").with_hint("It appears on the members' statements."))
+        })
+    },
+    run: |view| {
+        let summary = view.submit(MakeGoodAll { reason: view.fields.require_text("reason")? })?;
+        let body = html! {
+            (render_facts! {
+                "Accounts" => summary.driver_count,
+                "Credit given" => format_kwh(summary.compensated_wh),
+                "Cost to the cooperative" => view.format_money(summary.cost_minor),
+            })
+            @if summary.skipped_wh > 0 {
+                p { (format_kwh(summary.skipped_wh)) " stay in doubt, at convicted chargers or behind open late sales." }
+            }
         };
         Ok(Outcome::new("/proofs", body))
     },

@@ -36,6 +36,7 @@ pub const OPERATIONS: &[&Operation] = &[
     &abandonments::ABANDON_BLOCKED_LOGS,
     &abandonments::ABANDON_LOG,
     &abandonments::ACCEPT_LATE_SALES,
+    &abandonments::MAKE_GOOD_ALL,
     &accounts::BLOCK,
     &accounts::CLOSE_ACCOUNT,
     &accounts::COLLECT,

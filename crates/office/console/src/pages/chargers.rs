@@ -4,10 +4,11 @@ use cowbridge_office_service::fleet::ListFleet;
 use cowbridge_office_service::inspection::ListMemberCredit;
 use cowbridge_office_service::lookup::{GetCharger, ListChargers, ListStoppedChargers};
 use cowbridge_office_service::reports::ListPayouts;
+use cowbridge_office_service::reports::ListStrandedCredit;
 use cowbridge_office_service::retirement::ListLateSales;
 use cowbridge_treasury::{
     AffectedDriver, Basis, ChargerDetails, ChargerRow, LateSaleRow, LateSaleState, Paged, SearchPattern, Standing,
-    Tenure, format_decimal, format_doubt_reference,
+    Tenure, format_decimal, format_next_doubt_reference,
 };
 use maud::{Markup, html};
 
@@ -15,7 +16,7 @@ use super::charger_health::{ProblemKind, assess_chargers, render_charger_table};
 use crate::format::{format_age, format_count, format_date, format_kwh, format_last_entry, format_number};
 use crate::forms::render_select;
 use crate::layout::Page;
-use crate::operations::abandonments::{ABANDON_LOG, ACCEPT_LATE_SALES};
+use crate::operations::abandonments::{ABANDON_LOG, ACCEPT_LATE_SALES, MAKE_GOOD_ALL};
 use crate::operations::chargers::{
     CANCEL_RETIREMENT, CORRECT_PAYOUT, DECIDE_LATE_SALE, IMPORT_CHARGERS, RELEASE_PAYOUT, RETIRE, SET_FIRST_ENTRY,
     SET_HOST, render_credit_table,
@@ -189,7 +190,7 @@ fn render_retiring_credit(view: &View, charger: &str) -> anyhow::Result<Markup> 
 fn render_compensation(view: &View, charger: &str, driver: &AffectedDriver) -> Markup {
     let uncompensated_wh = driver.in_doubt_wh - driver.compensated_wh;
     let (energy, reason) = (format_decimal(uncompensated_wh, 3), format!("Credit in doubt at {charger}"));
-    let reference = format_doubt_reference(charger, &format!("{}/from {}", driver.member, driver.compensated_wh));
+    let reference = format_next_doubt_reference(charger, &driver.member, driver.compensated_wh);
     let parameters = [("member", &*driver.member), ("energy", &energy), ("reason", &reason), ("reference", &reference)];
     html! {
         @if driver.compensated_wh > 0 {
@@ -278,7 +279,11 @@ pub fn render_proofs(view: &View) -> anyhow::Result<Page> {
         }
         (render_pager(view, page.has_more)?)
     };
+    let has_doubt = view.query(ListStrandedCredit)?.iter().any(|row| row.in_doubt_wh > row.compensated_wh);
     let has_open_sale = view.query(ListLateSales)?.iter().any(|sale| sale.state == LateSaleState::Open);
-    let actions = html! { @if has_open_sale { (ACCEPT_LATE_SALES.render_button(view, &[])) } };
+    let actions = html! {
+        @if has_open_sale { (ACCEPT_LATE_SALES.render_button(view, &[])) }
+        @if has_doubt { (MAKE_GOOD_ALL.render_button(view, &[])) }
+    };
     Ok(Page::new("Proofs and retirements", body).with_actions(actions))
 }

@@ -3,7 +3,7 @@
 use cowbridge_office_service::abandonment::AbandonLogs;
 use cowbridge_office_service::allowance::SignAllowances;
 use cowbridge_office_service::disputes::{ListDisputes, OpenDispute};
-use cowbridge_office_service::money::{ClosePeriod, MakeGood};
+use cowbridge_office_service::money::{ClosePeriod, MakeGood, MakeGoodAll};
 use cowbridge_office_service::reports::{ListPayouts, ListStrandedCredit};
 use cowbridge_office_service::restore::Resume;
 use cowbridge_office_service::retirement::{AcceptAuthorizedSales, ListLateSales};
@@ -78,6 +78,28 @@ fn sales_of_blocked_logs_are_booked_and_their_hosts_are_paid() {
     assert!(payouts[1].1.is_some() && payouts[1].1 == payouts[2].1, "{payouts:?}");
     assert_eq!(cooperative.get_balances_minor([Chargebacks, Losses, PrepaidCredit]), [0, 0, -2_800]);
     assert_eq!(cooperative.get_statement(0, None).balance.escrow_wh, 70_000);
+    cooperative.call(ClosePeriod::default());
+}
+
+#[test]
+fn one_decision_returns_all_credit_in_doubt_once_its_late_sales_are_decided() {
+    let mut cooperative = create_blocked_cooperative();
+    cooperative.call(build_decision(None));
+    (0..3).for_each(|_| _ = cooperative.spread_updates_among(SURVIVORS));
+    let make_good_all = |cooperative: &Cooperative| {
+        let summary = cooperative.call(MakeGoodAll { reason: "avalanche".into() });
+        (summary.driver_count, summary.compensated_wh, summary.cost_minor, summary.skipped_wh)
+    };
+    assert_eq!(make_good_all(&cooperative), (0, 0, 0, 100_000));
+    cooperative.call(AcceptAuthorizedSales);
+    let correction = Correction { reference: "G".into(), reason: "avalanche".into() };
+    cooperative.call(MakeGood { member: "M1".into(), amount_wh: 30_000, correction });
+    let preview = cooperative.service.as_ref().unwrap().preview(Actor::Shell, MakeGoodAll { reason: "test".into() });
+    assert_eq!(preview.unwrap().compensated_wh, 50_000);
+    assert_eq!(make_good_all(&cooperative), (1, 50_000, 2_000, 0));
+    assert_eq!(make_good_all(&cooperative), (0, 0, 0, 0));
+    let [credit] = &cooperative.call(ListStrandedCredit)[..] else { panic!("only the credit at C0 is in doubt") };
+    assert_eq!((credit.in_doubt_wh, credit.compensated_wh), (80_000, 80_000));
     cooperative.call(ClosePeriod::default());
 }
 

@@ -221,6 +221,8 @@ fn compensated_credit_is_not_replaced_when_the_doubt_ends() {
         cooperative.start_session(0, 5, 30_000);
         convict_charger(&mut cooperative, &[0]);
         cooperative.spread_updates_among([0, 2, 3, 4].into_iter());
+        let summary = cooperative.call(cowbridge_office_service::money::MakeGoodAll { reason: "fraud".into() });
+        assert_eq!((summary.compensated_wh, summary.skipped_wh), (0, 30_000), "the charger is convicted");
         assert_eq!(get_doubt_wh(&cooperative), [30_000, 0]);
         cooperative
             .assert_refusal(build_make_good(30_001, &format_doubt_reference("C5", "1")), "uncompensated_wh=30000");

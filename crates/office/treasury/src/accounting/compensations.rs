@@ -1,11 +1,13 @@
 //! Make-goods that return a member's own credit: for credit in doubt, and for a disputed session. Unlike a gift, such
 //! credit is refunded, and what it compensates is neither replaced nor refunded.
 
-use cowbridge_protocol::{ChargerId, DriverId};
+use std::collections::HashSet;
+
+use cowbridge_protocol::{ChargerId, DriverId, MAX_AMOUNT_WH};
 use serde::{Deserialize, Serialize};
 
 use crate::accounting::payments::Payment;
-use crate::{Result, Treasury, TreasuryError, compute_match_key};
+use crate::{Correction, NetworkReports, Payments, Result, Treasury, TreasuryError, compute_match_key};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct MakeGoodOutcome {
@@ -14,9 +16,24 @@ pub struct MakeGoodOutcome {
     pub compensated_wh: i64,
 }
 
+/// The result of [`Compensations::compensate_all_doubts`].
+#[derive(Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+pub struct CompensationSummary {
+    pub driver_count: usize,
+    pub compensated_wh: i64,
+    pub cost_minor: i64,
+    /// Credit that stays in doubt, because its charger is convicted, or its driver has an open late sale there.
+    pub skipped_wh: i64,
+}
+
 /// Returns a reference that limits its make-good to the credit in doubt at `charger`.
 pub fn format_doubt_reference(charger: &str, suffix: &str) -> String {
     format!("in doubt/{charger}/{suffix}")
+}
+
+/// Returns the reference for the rest of the member's credit in doubt at `charger`, after `compensated_wh`.
+pub fn format_next_doubt_reference(charger: &str, member: &str, compensated_wh: i64) -> String {
+    format_doubt_reference(charger, &format!("{member}/from {compensated_wh}"))
 }
 
 #[derive(Clone, Copy)]
@@ -39,6 +56,32 @@ impl<'a> Compensations<'a> {
     /// Returns whether a close that is not in the index yet could change [`Self::list_compensations_wh`].
     pub fn has_unclosed_dispute(self) -> Result<bool> {
         self.treasury.query_row("SELECT EXISTS (SELECT 1 FROM granted_disputes WHERE returned_wh IS NULL)", [])
+    }
+
+    /// Gives each open account a make-good for its uncompensated credit in doubt at each retired charger. A repeated
+    /// call gives nothing twice. It skips an account with an open late sale, which may have spent that credit.
+    pub fn compensate_all_doubts(self, reason: &str, time: i64) -> Result<CompensationSummary> {
+        let convicted_chargers: HashSet<String> = self
+            .treasury
+            .query_rows("SELECT name FROM chargers WHERE standing = 'convicted'", [])?
+            .into_iter()
+            .collect();
+        let (mut summary, mut drivers) = (CompensationSummary::default(), HashSet::new());
+        for row in NetworkReports::new(self.treasury).list_stranded_credit()? {
+            let amount_wh = (row.in_doubt_wh - row.compensated_wh).clamp(0, MAX_AMOUNT_WH.into());
+            if row.late_wh != 0 || convicted_chargers.contains(&row.charger) {
+                summary.skipped_wh += amount_wh;
+            } else if amount_wh > 0 {
+                let member = row.member_id.unwrap_or_else(|| format!("#{}", row.driver));
+                let reference = format_next_doubt_reference(&row.charger, &member, row.compensated_wh);
+                let (key, correction) = (format!("#{}", row.driver), Correction { reference, reason: reason.into() });
+                let outcome = Payments::new(self.treasury).make_good(&key, amount_wh as u32, &correction, time)?;
+                summary.compensated_wh += outcome.compensated_wh;
+                summary.cost_minor += outcome.cost_minor;
+                drivers.insert(row.driver);
+            }
+        }
+        Ok(CompensationSummary { driver_count: drivers.len(), ..summary })
     }
 
     /// Sets a new make-good against the driver's credit in doubt, as far as that is not compensated.

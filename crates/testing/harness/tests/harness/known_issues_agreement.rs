@@ -4,13 +4,15 @@
 use std::sync::LazyLock;
 
 use cowbridge_harness::{Cooperative, Founding, OPENING_WH, ScriptedPhone};
-use cowbridge_protocol::{ChargerId, Scope};
+use cowbridge_office::RecordRecovery;
+use cowbridge_protocol::{ChargerId, PublicRecord, Scope};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
 
 use crate::successor_logs::{
     ALL, DRIVER, REACHABLE, SELLER, abandon_cut_off_quorum, append_transfer, create_running_cooperative,
     get_reissued_wh, run_days, sell_on_both_branches, spend_transfer_of_lost_quorum,
 };
+use crate::terminal_seals::{compute_excess_wh_after_return, lose_validator_data};
 
 static EIGHT_CHARGERS: LazyLock<Founding> = LazyLock::new(|| Founding::new(8));
 
@@ -76,4 +78,23 @@ fn cut_off_quorum_finalizes_no_sale_of_reissued_credit() {
         .map(|index| cooperative.machines[index].list_final_payments(SELLER).iter().any(|payment| payment.1 == DRIVER));
     assert!(!control, "control");
     assert!(!has_sale, "no charger holds a sale of reissued credit as final");
+}
+
+/// The control is an office whose backup has the seal.
+#[test]
+#[should_panic(expected = "the office books no sale of reissued credit")]
+fn restored_office_that_has_lost_the_seal_books_no_reissued_credit() {
+    let [control, excess_wh] = [true, false].map(|has_seal| {
+        let mut cooperative = sell_on_both_branches(true);
+        lose_validator_data(&mut cooperative);
+        let records = cooperative.list_office_records().into_iter();
+        let records =
+            records.filter(|it| has_seal || !matches!(it.value.read_public(), Some(PublicRecord::SealLog { .. })));
+        cooperative.restore_office();
+        RecordRecovery::new(&mut cooperative.office).restore_records(records, cooperative.time).unwrap();
+        cooperative.replace_courier();
+        compute_excess_wh_after_return(&mut cooperative)
+    });
+    assert_eq!(control, 0, "control");
+    assert_eq!(excess_wh, 0, "the office books no sale of reissued credit");
 }

@@ -40,7 +40,7 @@ fn deliver_records(cooperative: &mut Cooperative, is_delivered: fn(&PublicRecord
 
 /// The cut-off quorum returns before the office's seal reaches any charger. Returns by how much the driver's booked
 /// sales and the reissue together exceed the seller's escrow.
-fn compute_excess_wh_after_return(cooperative: &mut Cooperative) -> i64 {
+pub fn compute_excess_wh_after_return(cooperative: &mut Cooperative) -> i64 {
     let honest_chargers = Vec::from_iter(ALL.into_iter().filter(|&index| index != SELLER.0));
     (0..3).for_each(|_| gossip_separately(cooperative, &honest_chargers));
     run_days(cooperative, 3, &ALL);
@@ -72,7 +72,7 @@ fn validators_echo_a_successor_only_once_they_hold_the_closure() {
 }
 
 /// The new validators forget the head that the successor cites, and get every record but the seal.
-fn lose_validator_data(cooperative: &mut Cooperative) {
+pub fn lose_validator_data(cooperative: &mut Cooperative) {
     for index in [3, 5, 6, 7] {
         cooperative.machines[ChargerId(index)].replace_data_disk(MemoryDisk::new());
     }
