@@ -56,6 +56,18 @@ and 65,536 units end after some 512 of them. The present rule, a limit on each a
 
 Until then the office can replace the charger, which starts a new log, and block the accounts, which the ledger names.
 
+### The office booked a forked branch whose credit it had reissued
+
+**Found by** the model checker, and reproduced in the harness.
+
+**Symptom.** A member's booked sales and reissued credit exceeded the escrow of an abandoned log by 9 kWh.
+
+**Cause.** Only the new validators kept the other branch from becoming final. A blocking set, or the loss of their data, defeated that.
+
+**Fix.** The office seals the log first, and [finalizes nothing beyond the seal](../decisions/agreement/successor-logs.md#the-offices-own-rule).
+
+**Tests.** `terminal_seals.rs` in the harness, and `abandonments.rs` in the model checker.
+
 ## Limits without a safe fix
 
 ### Bugs of the core that have no safe fix

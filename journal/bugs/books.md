@@ -496,6 +496,18 @@ median of nine contacts, which one phone without an account can supply.
 
 **Cost.** A charger with a slow clock earns for its former host again, as in 0.3.0.
 
+### A host change omitted the abandoned log
+
+**Found by** a model that read the code.
+
+**Symptom.** What a charger sold between a host change and the arrival of the decision was paid to the former host.
+
+**Cause.** The import changed only the log that has the charger's name, which is the successor from the decision on.
+
+**Fix.** A handover and `takes_earnings` also apply to each log `NAME#INDEX` that has the former host.
+
+**Tests.** `host_change_covers_the_last_sales_of_an_abandoned_log` in the office service.
+
 ## Corrections of hosts and payouts
 
 ### A close stayed a host's debt after its payment was withheld

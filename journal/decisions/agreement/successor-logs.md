@@ -2,8 +2,8 @@
 
 **Decision.** A blocked log is never repaired. The treasurer abandons it, and its charger continues in a log with a new
 index, under a plan that is fixed in the same record. The charger keeps its key, and votes under its first index. The
-successor's first entry cites the old log's terminal entry. Once that is final, the office books the old log up to that
-head, and reissues what is left.
+successor's first entry cites the old log's terminal entry. Once that is final, the office seals the old log at that
+head, books it that far, and reissues what is left. It finalizes nothing beyond the seal.
 
 ## The problem
 
@@ -54,18 +54,44 @@ So a conflicting entry should need a quorum of the successor's own plan, which s
 Each defect violates the invariant that the office reissues no credit that a booked sale has spent. The model found the need for the
 fourth rule; in the harness, the office had booked 9 kWh of reissued credit without it.
 
-**That argument has two gaps.** The model finds both, and in each the harness books the same 9 kWh. They are known issues.
+**That argument has two gaps.** The model finds both, and in each the harness booked the same 9 kWh.
 
-| Gap | Cause | Candidate fix, not tested |
-| --- | --- | --- |
-| Byzantine members and honest ones that accepted the other branch before the closure form a blocking set | The cited head limits ratifications, but not the accepts that follow a blocking set | Limit accepts too. The seal must then release a branch that is already final at the office |
-| The shared validator loses its data directory before the seal arrives | Its guard has the fingerprints of its claims, but neither the cited head nor the entries that would convict the origin | Guard the cited head before the echo, and withhold the echo while a claim on the old log is detached |
+| Gap | Cause |
+| --- | --- |
+| Byzantine members and honest ones that accepted the other branch before the closure form a blocking set | The cited head limits ratifications, but not the accepts that follow a blocking set |
+| The shared validator loses its data directory before the seal arrives | Its guard has the fingerprints of its claims, but neither the cited head nor the entries that would convict the origin |
 
-Only a random run found the first, at seed 2766: the exhaustive checks have no Byzantine member. Random runs with both a forking origin and
-a Byzantine member now omit that invariant (`allows_double_booking`).
+Only a random run found the first, at seed 2766: the exhaustive checks then had no Byzantine member.
 
-The model has no seal, switch entry or transfer in the abandoned log, and no replacement by last claims after a conviction. Its office holds the
-decision, so a second copy that lacks it is not covered.
+### The office's own rule
+
+Five rules at the validators had left two gaps, so the books no longer depend on them.
+
+| Rule | Defect in the model |
+| --- | --- |
+| The office signs the seal, under an open plan too, before it books or reissues by the terminal head. Its node accepts, finalizes and takes certificates only within that seal | `BookingBeyondSeal` |
+| It takes only a terminal head on the branch that it follows, which holds its final prefix | `ReissueAfterOtherBranch` |
+
+| Option | Result |
+| --- | --- |
+| Limit the validators' accepts, and guard the cited head | Not built. Each closes one gap, and chargers that have not heard of the decision finalize the other branch anyway |
+| Limit the books, and let the office's node finalize | Rejected. The session index, vouchers and the transfers that other logs take in all read the node's final prefix |
+| Limit by the cited head, with no record | Rejected. A restored office can meet the other branch before the successor's first entry. And if the conviction comes first, nothing is reissued, so the other branch and its transfers should become final |
+| Limit every node by the seal | Rejected. A charger that lacks the sealed head would finalize nothing more of that log. The office states no claims, so nobody waits for it |
+| Limit the office's node by the seal | Chosen. It needs no new format |
+
+A transfer beyond the seal stops its destination's log at the office. The alarm `log_blocked` names that log, and after its
+abandonment the sale waits for the treasurer. Sales of the other branch are not listed: they share sequence numbers with booked
+ones, and their charger is convicted.
+
+The seal first had only the terminal head. A restored office then finalized nothing of the log, because the validators had left
+that branch and no charger held its end. So the seal also has the office's final prefix, and the office requests the sealed heads that it lacks.
+
+A copy of the office that lacks the seal cannot know of the reissue, so only the validators' rules protect it. The model checks that
+copy too (`has_copy_without_seal`), except in random runs with both a forking origin and a Byzantine member. It is a known issue.
+
+The model's validators get no seal of the abandoned log, so only its entries within the cited head must converge. That log has no
+switch entry, transfer or certified fork there, and no replacement by last claims after a conviction.
 
 The lifecycle swarm also cuts off two or three of the newest validators, lets the decision plan others, and returns the old quorum with a forked branch.
 
@@ -76,12 +102,18 @@ waits for good where an earlier ratifying plan is lost too.
 
 - A forking origin can cite a terminal entry on one branch while a quorum that has not heard of the decision finalizes a sale on
   another. The model reaches that state. Waiting for that quorum's last claims would prevent it, but that is the stall itself.
-  The rules above keep such a sale from the office, with two gaps.
+  The rules above keep such a sale from the office.
 - We expected the final prefixes of abandoned logs to converge. In two runs of 80 chargers, 1 of 43 and 9 of 42 did
   not. Promise 6 needs the validators that are lost, so `check` only reports unequal lengths.
   It requires that a shorter final prefix is the ledger's. It compares a longer one by sampled entries alone.
 - Validators first listed each abandoned log in every statement, like any stopped log with pending entries. Nothing
   depends on those claims, so they no longer do.
+
+## Credit in doubt
+
+A destroyed charger signs no terminal entry. We rejected a reissue at the head that the office holds: a transfer beyond it can be
+final at its destination, so honest parties alone would exceed a cap. The same holds for a pending transfer under a terminal head.
+The treasurer decides, and `make-good-all` makes that one command instead of one per member and charger.
 
 ## Which logs `--blocked` takes
 
