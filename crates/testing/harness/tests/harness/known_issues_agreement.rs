@@ -80,7 +80,7 @@ fn cut_off_quorum_finalizes_no_sale_of_reissued_credit() {
     assert!(!has_sale, "no charger holds a sale of reissued credit as final");
 }
 
-/// The control is an office whose backup has the seal.
+/// The treasurer resumes although the seal has not come back. The control has it.
 #[test]
 #[should_panic(expected = "the office books no sale of reissued credit")]
 fn restored_office_that_has_lost_the_seal_books_no_reissued_credit() {
@@ -92,6 +92,7 @@ fn restored_office_that_has_lost_the_seal_books_no_reissued_credit() {
             records.filter(|it| has_seal || !matches!(it.value.read_public(), Some(PublicRecord::SealLog { .. })));
         cooperative.restore_office();
         RecordRecovery::new(&mut cooperative.office).restore_records(records, cooperative.time).unwrap();
+        RecordRecovery::new(&mut cooperative.office).accept_records(cooperative.time).unwrap();
         cooperative.replace_courier();
         compute_excess_wh_after_return(&mut cooperative)
     });
