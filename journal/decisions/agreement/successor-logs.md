@@ -122,11 +122,14 @@ listed 8 days after the report, in a run of 80 chargers. So silent validators co
 
 ## Runs
 
-`sim` of `lost-valleys`, which passes `check` in both runs. Hours are from the first decision until a successor's first entry is final at its charger. Neither run has the rules against forked branches.
+`sim` of `lost-valleys`, which passes `check` in all runs. Hours are from the first decision until a successor's first entry is final at its charger. Only seed 7 has the rules against forked branches.
 
 | Seed | Blocked surviving valleys | Honest successors | Hours | Abandoned logs with unequal ends | Granted credit in doubt |
 | --- | --- | --- | --- | --- | --- |
 | 1, before certificates, and before silent validators counted for `--blocked` | 8 of 13 | 122, of which 89 within a week | 76 to 399 | 19 of 218 | 29% |
 | 2 | 1 | 17 | 62 to 90 | 38 of 97 | 24% |
+| 7 | 2 of 13 | 41 | 50 to 93 | 10 of 104 | 18% |
 
 On seed 2 the first sampled later sale was final in its valley after 40 to 94 h in ten valleys, and after 194 and 212 h in two, one of them the blocked one. A valley has a sample only every day or two, so that is an upper bound, and the week is not shown for sales.
+
+On seed 7 that sale was final at the first charger of its valley after 40 to 140 h in twelve valleys, and after 167 h in one of the two blocked ones. That one was sold 94 h after the decision. So the week holds there, by one hour.
