@@ -9,6 +9,8 @@ use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{ChargerId, DriverId, Hash};
 use cowbridge_scenario::Scenario;
 
+use crate::final_ancestry::FinalAncestry;
+
 /// The share of a window that one charger's statement, or the evidence against it, may take: 3%.
 const MAX_RELAYED_ITEM_BYTES: usize = cowbridge_sync::DEFAULT_WINDOW_BYTES as usize * 3 / 100;
 
@@ -39,7 +41,8 @@ pub struct Invariants {
     escrows: Escrows,
     /// Per observer and log: the longest prefix that the observer has reported final, across restarts.
     reported: BTreeMap<(ChargerId, ChargerId), (u32, Hash)>,
-    /// Likewise, the greatest certified length.
+    ancestry: FinalAncestry,
+    /// Like `reported`, the greatest certified length.
     certified_lengths: BTreeMap<(ChargerId, ChargerId), u32>,
 }
 
@@ -52,6 +55,7 @@ impl Invariants {
             logs: BTreeMap::new(),
             escrows: Escrows::default(),
             reported: BTreeMap::new(),
+            ancestry: FinalAncestry::default(),
             certified_lengths: BTreeMap::new(),
         }
     }
@@ -83,6 +87,8 @@ impl Invariants {
     fn check_irreversibility(&mut self, observer: ChargerId, node: &Node, log: ChargerId) -> anyhow::Result<()> {
         let replica = node.get_replica();
         let claim = replica.get_final_claim(log).expect("a final prefix is held");
+        let start_length = replica.get_start_length(log);
+        self.ancestry.record_prefix(claim, |length| replica.get_hash(log, length).filter(|_| length >= start_length));
         let reported = self.reported.entry((observer, log)).or_insert((claim.length, claim.hash));
         if claim.length < reported.0 {
             let is_recovering = node.get_log_status(log).is_some_and(|status| status.is_recovering);
@@ -93,12 +99,16 @@ impl Invariants {
                 claim.length
             );
         } else {
-            // A start from a snapshot discards the earlier hashes. `check_agreement` compares the later ones.
+            // Below its start the node has no hashes. The entries there must be final at some honest charger.
+            let hash = match reported.0 < start_length {
+                true => self.ancestry.find_hash(claim, reported.0),
+                false => replica.get_hash(log, reported.0),
+            };
             anyhow::ensure!(
-                replica
-                    .get_hash(log, reported.0)
-                    .map_or(reported.0 < replica.get_start_length(log), |it| it == reported.1),
-                "a final entry of log={log} changed"
+                hash == Some(reported.1),
+                "the final prefix of length={} of log={log} does not extend the reported one of length={}",
+                claim.length,
+                reported.0
             );
             *reported = (claim.length, claim.hash);
         }

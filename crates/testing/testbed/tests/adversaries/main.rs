@@ -5,6 +5,7 @@ mod bursts;
 mod certified_liars;
 mod certified_valleys;
 mod convergence;
+mod final_ancestry;
 mod forks;
 mod garbage;
 mod invariants;
