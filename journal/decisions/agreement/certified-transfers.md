@@ -19,7 +19,7 @@
 - A listed transfer is the one in the final entry, so an Applied, a Followed and a Certified validator read the same driver and amount. One that lacks the list waits, as it does for a missing entry.
 - Phones verify the list by its hash and cannot read it. A sender estimates the missing items from the difference of two ranks. If the hash then differs, the receiver asks for the whole list.
 - A destination that has been cut off for longer than the window sees a gap. It takes in nothing after the gap until it has the source's earlier entries or its snapshot, so no credit is lost.
-- A node requests the snapshot at a gap, and for any cited transfer that it lacks and that the snapshot covers. A transfer between the snapshot and the list waits for the next snapshot, up to five weeks.
+- A node requests the snapshot at a gap, and for any cited transfer that it lacks and that the snapshot covers. It reads the snapshot's transfers as a list from entry 0, and [skips no entry](../charger/snapshots-and-pruning.md#holding-a-snapshot-is-no-reason-to-start-from-it). A transfer between the snapshot and the list waits for the next snapshot, up to five weeks.
 - A charger that has had no list of a log before requests it only for a listed transfer to itself. Otherwise each new charger would fetch the snapshots of all valleys, although no earlier transfer can name it.
 - The list of a valley with hundreds of very active sources can exceed 200 KiB. Its checkpoints then carry none.
 

@@ -30,7 +30,22 @@ The first rule skipped a valley's entries once 50,000 were missing, or once most
 | Skip only at a new or emptied charger | One with no visit for five weeks looks the same |
 | **Count over all valleys, against 32 windows and the disk budget** | Chosen. Neighbours with smaller budgets may have pruned sooner, so a charger also skips backed-up entries once none has arrived in 16 contacts and four days |
 
-**The new rule did not cure `weekly`.** At commit 88d05f96, seed 12 violates 32 conditions instead of 49, and seed 13 violates 25. The first of each is a sampled entry in the middle of a log, at a charger whose final digests are right. We have not traced it. Two paths still skip entries there: a certified valley restarts its logs from a snapshot that it has fetched only for a transfer, and the simulator's new watermarks enable the rule for stalled entries.
+**The new rule did not cure `weekly`.** At commit 88d05f96, seed 12 violates 32 conditions instead of 49, and seed 13 violates 25. The first of each is a sampled entry in the middle of a log, at a charger whose final digests are right.
+
+### Holding a snapshot is no reason to start from it
+
+That rule decided only when to *request* a snapshot. Two other reasons for a request bypassed it, and restarted the logs once the snapshot was there.
+
+| Reason for the request | Why the logs restarted | Now |
+| --- | --- | --- |
+| An applied valley's snapshot is two weeks old, and the charger lacks some of its records | Installing the records made them sparse, and any sparse record allowed every restart. That condition was meant to finish a start that had begun | Only the rule above, or a log of the same valley that has a start already |
+| A certified valley's lists lack a transfer | The transfers could be read only below a log's start | The snapshot's exports count as a transfer list from entry 0, and answer lookups. A certified log never restarts |
+
+We logged every request and every restart in three smaller runs of `weekly` with 80 chargers: seeds 1 and 2 with `--drivers-per-charger 6 --window-bytes 80000 --low-traffic-share 0.1 --days 77`, and seed 3 with 12 drivers, 150,000 bytes, 70 days and 21 of drain. In each, six to eight honest chargers requested a snapshot for its records while the rule said that no start was needed. None requested one for a transfer, and none had stalled. **So the first row, which nobody had suspected, is the likely cause.** But no snapshot was installed at those chargers, and all three runs pass `check` with the old code. The failure itself has therefore not been reproduced outside the two tests in `valley_snapshots.rs`, and the stall rule is not excluded at 200 chargers.
+
+### Two snapshots of one round
+
+The same logs showed 68 of 80 chargers failing to build one valley's newest snapshot, in every round, and then requesting it from each other. All validators draft in the round in which the interval ends, so two snapshots of that round can both be certified, and the root decides which is the newest. It was the shorter one. A charger whose base was the longer one took from it the exports of each log with an equal start. Those omit the transfers that *other* logs have passed by then, so the bytes differed. A build now continues a base only if that is no later in any log. `competing_snapshots.rs` tests it.
 
 ## Why pruning loses no sale
 

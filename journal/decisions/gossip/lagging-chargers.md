@@ -117,5 +117,5 @@ Alternately on an idle machine of 32 cores, three simulations at a time, one run
 So checkpoints gain no finality on these workloads, and cost 0.1 to 0.5 h on `medium-faults`. Uploads grow by 5 to 12%, and downloads by up to 5%. The manual's earlier figures for
 `low-traffic`, 107, 91.6 and 132 h, were better than release 0.4.0 itself.
 
-In `weekly` 12, one charger ends with the right heads, but never had the first entry of a log as final. We suspect that it started from a snapshot although its windows could have
-carried every entry. That is not confirmed.
+In `weekly` 12, one charger ends with the right heads, but never had the first entry of a log as final. It probably
+[started from a snapshot](../charger/snapshots-and-pruning.md#holding-a-snapshot-is-no-reason-to-start-from-it) although its windows could have carried every entry.

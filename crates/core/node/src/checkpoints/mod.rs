@@ -57,8 +57,9 @@ pub(crate) struct Checkpoints {
     new_certificates: Vec<(ValleyIndex, Certificate)>,
     /// The valleys whose certificate has heads that wait for a record.
     unmerged_valleys: BTreeSet<ValleyIndex>,
-    /// The states of the valleys, and the round, with which the replica has last read the transfer lists.
-    list_readers: Option<(Vec<ValleyState>, u32)>,
+    /// The states of the valleys, the round, and a sum of the bases' rounds, with which the replica has last read the
+    /// transfer lists.
+    list_readers: Option<(Vec<ValleyState>, u32, u64)>,
     storage: HeadStorage,
 }
 

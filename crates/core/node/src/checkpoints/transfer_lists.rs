@@ -109,7 +109,8 @@ impl Certifier<'_> {
         }
     }
 
-    /// Reads each new list of a certified valley, and all of them again in each round and after a change of the valleys' states.
+    /// Reads each new list of a certified valley, and all of them again in each round and after a change of the valleys' states
+    /// or bases.
     pub fn read_transfer_lists(&mut self) {
         let valleys =
             Vec::from_iter(self.replica.get_directory().get_valleys().list_valleys().map(|(valley, _)| valley));
@@ -119,7 +120,11 @@ impl Certifier<'_> {
             target => target,
         };
         let targets = Vec::from_iter(valleys.iter().map(find_target));
-        let readers = (targets, self.round);
+        // A new base closes gaps before a list.
+        let find_base_round = |&valley| Some(u64::from(self.replica.find_base_snapshot(valley)?.scope.round) + 1);
+        let certified = valleys.iter().zip(&targets).filter(|&(_, &target)| target < ValleyState::Followed);
+        let base_round_sum = certified.filter_map(|(valley, _)| find_base_round(valley)).sum();
+        let readers = (targets, self.round, base_round_sum);
         let has_new_readers = self.checkpoints.list_readers.as_ref() != Some(&readers);
         for (&valley, _) in valleys.iter().zip(&readers.0).filter(|&(_, &target)| target < ValleyState::Followed) {
             let list = self.checkpoints.cache.get_valley(valley).transfers.get_list();

@@ -147,8 +147,7 @@ impl Replica {
 
     /// Returns whether the transfer to this charger in the entry `source` is final, and all earlier ones are known.
     pub fn is_transfer_spendable(&self, EntryId { log, sequence }: EntryId) -> bool {
-        let final_length = self.limit_to_totals(log, self.get_final_length(log));
-        sequence < final_length.max(self.certified_transfers.get_gapless_length(log))
+        sequence < self.get_known_length(log)
     }
 
     fn decrypt_item(&self, item: &ListedItem) -> Option<Vec<u8>> {
@@ -166,20 +165,35 @@ impl Replica {
             if end > self.limit_to_totals(log, self.get_processed_length(log)) {
                 let log_items =
                     &items[items.partition_point(|item| item.log < log)..items.partition_point(|item| item.log <= log)];
+                self.read_snapshot_log(log);
                 self.read_listed_log(log, list.find_gapless_start(log, &items)..end, log_items);
                 self.certified_transfers.change_round.get_or_insert(round);
             }
         }
     }
 
+    /// Returns the length of `log` below which the node knows every transfer to this charger.
+    fn get_known_length(&self, log: ChargerId) -> u32 {
+        self.limit_to_totals(log, self.get_final_length(log)).max(self.certified_transfers.get_gapless_length(log))
+    }
+
+    /// Takes the unspent transfers from the valley's snapshot, as from a list that begins with the first entry of `log`.
+    /// The log does not start there, so it still takes the earlier entries.
+    fn read_snapshot_log(&mut self, log: ChargerId) {
+        let Some((start, mut transfers)) = self.read_base_transfers(log, self.get_known_length(log)) else { return };
+        transfers.retain(|&(sequence, transfer)| {
+            self.get_prefix(transfer.destination).is_none_or(|prefix| !prefix.has_passed_transfer(log, sequence))
+        });
+        self.insert_transfers(log, transfers, start);
+    }
+
     /// `items` has every transfer of the `entries` of `log`.
     fn read_listed_log(&mut self, log: ChargerId, entries: Range<u32>, items: &[ListedItem]) {
         let Some(own_log) = self.own_log else { return };
-        let old_length = self.certified_transfers.get_gapless_length(log);
         let final_length = self.limit_to_totals(log, self.get_final_length(log));
         let has_passed_gap =
             || self.get_prefix(own_log).is_some_and(|own| own.has_passed_transfer(log, entries.start - 1));
-        let known_length = old_length.max(final_length);
+        let known_length = self.get_known_length(log);
         let has_gap = entries.start > known_length && !has_passed_gap();
         let mut gapless_length = if has_gap { 0 } else { entries.end };
         // Those of the held entries are copied, so that damage to the archive opens no gap.
@@ -203,11 +217,22 @@ impl Replica {
         if has_gap && (known_length > 0 || transfers.values().any(|transfer| transfer.destination == own_log)) {
             self.request_earlier_transfers(EntryId { log, sequence: known_length });
         }
+        self.insert_transfers(log, transfers, gapless_length);
+    }
+
+    /// With the known ones, `transfers` has all those to this charger in the first `gapless_length` entries of `log`.
+    fn insert_transfers(
+        &mut self,
+        log: ChargerId,
+        transfers: impl IntoIterator<Item = (u32, Transfer)>,
+        gapless_length: u32,
+    ) {
+        let old_length = self.certified_transfers.get_gapless_length(log);
         for (sequence, Transfer { driver, destination, amount_wh }) in transfers {
             if self.get_log_target(destination) == ValleyState::Applied {
                 self.certified_transfers.transfers.insert(EntryId { log, sequence }, (driver, destination, amount_wh));
             }
-            if destination == own_log && (old_length..gapless_length).contains(&sequence) {
+            if Some(destination) == self.own_log && (old_length..gapless_length).contains(&sequence) {
                 let notice = Notice { sequence, driver, kind: NoticeKind::IncomingTransfer { amount_wh } };
                 self.certified_transfers.push_notice(log, notice);
             }

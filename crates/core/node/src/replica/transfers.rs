@@ -27,8 +27,7 @@ impl Replica {
         }
         let is_readable = |log: &&Log| source.sequence < log.get_finalized() && log.content.has_totals();
         let Some(log) = self.logs.get(source.log.to_index()).filter(is_readable) else {
-            self.request_earlier_transfers(source);
-            return None;
+            return self.find_unlisted_transfer(source);
         };
         // A notice spares reading the entry, which may be archived.
         let notices = log.content.list_all_notices().filter(|notice| notice.sequence == source.sequence);
@@ -39,12 +38,18 @@ impl Replica {
     pub(super) fn has_final_transfer_source(&self, source: EntryId, destination: ChargerId) -> bool {
         let get_length =
             if Some(destination) == self.own_log { Self::get_final_length } else { Self::get_processed_length };
-        let is_known = source.sequence < self.limit_to_totals(source.log, get_length(self, source.log))
-            || self.certified_transfers.find_transfer(source).is_some();
-        if !is_known {
+        source.sequence < self.limit_to_totals(source.log, get_length(self, source.log))
+            || self.certified_transfers.find_transfer(source).is_some()
+            || self.find_unlisted_transfer(source).is_some()
+    }
+
+    /// Reads a transfer that neither the final entries nor the lists have from its valley's snapshot, or requests that.
+    fn find_unlisted_transfer(&self, source: EntryId) -> Option<Transfer> {
+        let transfer = self.find_base_transfer(source);
+        if transfer.is_none() {
             self.request_earlier_transfers(source);
         }
-        is_known
+        transfer
     }
 
     /// Returns the amount of the final transfer in the entry `source`, once the rows of that log count it.

@@ -12,6 +12,7 @@ mod certificates;
 mod certified_transfers;
 mod charger_indexes;
 mod compaction;
+mod competing_snapshots;
 mod credit;
 mod credit_movement;
 mod disks;

@@ -4,7 +4,9 @@ use std::sync::LazyLock;
 
 use cowbridge_harness::{Branch, Cooperative, DRIVER_COUNT, Founding, Machine, OPENING_WH};
 use cowbridge_ledger::LogState;
-use cowbridge_node::{Replica, SNAPSHOT_INTERVAL_ROUNDS, VALLEY_SNAPSHOT_FILE, ValleyState, Verdict};
+use cowbridge_node::{
+    DEFAULT_MIN_SKIPPED_ENTRY_COUNT, Replica, SNAPSHOT_INTERVAL_ROUNDS, VALLEY_SNAPSHOT_FILE, ValleyState, Verdict,
+};
 use cowbridge_protocol::{
     BLOCK_LENGTH, ChargerId, Checkpoint, DriverId, ROUND_MINUTES, SnapshotDescriptor, TopUpRequest, ValleyIndex,
     WireCertificate,
@@ -26,7 +28,7 @@ pub const RUNNING: [ChargerId; 4] = [ChargerId(0), ChargerId(1), ChargerId(2), R
 pub const TRANSFER_WH: u32 = 7_000;
 /// The last grant of driver 2 at the seller, which no entry has deposited.
 pub const UNDEPOSITED_WH: u32 = 9_000;
-const LONG_LENGTH: u32 = 70 * BLOCK_LENGTH + 5;
+pub const LONG_LENGTH: u32 = 70 * BLOCK_LENGTH + 5;
 pub const ROUND_S: i64 = ROUND_MINUTES as i64 * 60;
 
 static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[4, 2]));
@@ -194,15 +196,27 @@ pub fn deliver_certificates(cooperative: &mut Cooperative, charger: ChargerId) {
 }
 
 fn deliver_certificates_from(cooperative: &mut Cooperative, sources: &[ChargerId], charger: ChargerId) {
+    run_trips_without_entries(cooperative, sources, charger, 1);
+}
+
+/// A new courier makes `trip_count` trips from `sources` to `charger`, and loses its entries and records on each.
+pub fn run_trips_without_entries(
+    cooperative: &mut Cooperative,
+    sources: &[ChargerId],
+    charger: ChargerId,
+    trip_count: u32,
+) {
     let mut disk = MemoryDisk::new();
     cooperative.courier = FOUNDING.create_phone(DriverId(DRIVER_COUNT), &disk);
-    cooperative.gossip_among(&Vec::from_iter(sources.iter().copied().filter(|&id| id != charger)));
-    cooperative.courier.save_relay(cooperative.time).unwrap();
-    for file in disk.list_files().iter().filter(|file| file.contains("-segments") || *file == "relay-records") {
-        disk.truncate(file, 0).unwrap();
+    for _ in 0..trip_count {
+        cooperative.gossip_among(&Vec::from_iter(sources.iter().copied().filter(|&id| id != charger)));
+        cooperative.courier.save_relay(cooperative.time).unwrap();
+        for file in disk.list_files().iter().filter(|file| file.contains("-segments") || *file == "relay-records") {
+            disk.truncate(file, 0).unwrap();
+        }
+        cooperative.courier = cowbridge_phone::Phone::open(FOUNDING.region.clone(), Box::new(disk.clone())).unwrap();
+        cooperative.gossip_among(&[charger]);
     }
-    cooperative.courier = cowbridge_phone::Phone::open(FOUNDING.region.clone(), Box::new(disk)).unwrap();
-    cooperative.gossip_among(&[charger]);
 }
 
 /// Sends the courier around until `charger` has caught up, and asserts that it then agrees with the validators.
@@ -506,10 +520,42 @@ fn transfer_that_the_lists_of_a_certified_valley_have_dropped_arrives_with_its_s
     }
     cooperative.gossip_among(&VALIDATORS);
     certify_snapshot_among(&mut cooperative, SELLER, &VALIDATORS);
-    cooperative.machines[NEWCOMER].charger.get_node_mut().force_valley_state("valley-0", Some(ValleyState::Certified));
-    deliver_certificates(&mut cooperative, NEWCOMER);
-    cooperative.gossip_among(&[SELLER, NEWCOMER]);
-    assert!(get_replica(&cooperative, NEWCOMER).get_start_length(LONG_LOG) > 0);
+    let force_state = |cooperative: &mut Cooperative, state| {
+        cooperative.machines[NEWCOMER].charger.get_node_mut().force_valley_state("valley-0", Some(state));
+    };
+    cooperative.machines[NEWCOMER].charger.tuning.min_skipped_entry_count = DEFAULT_MIN_SKIPPED_ENTRY_COUNT;
+    force_state(&mut cooperative, ValleyState::Certified);
+    run_trips_without_entries(&mut cooperative, &VALIDATORS, NEWCOMER, 3);
+    let replica = get_replica(&cooperative, NEWCOMER);
+    assert!(replica.find_base_snapshot(get_valley(LONG_LOG)).is_some());
+    assert_eq!(replica.get_held_length(LONG_LOG), 0);
     let receipt = cooperative.buy_energy(DriverId(2), NEWCOMER, 2 * OPENING_WH).unwrap();
     assert_eq!(receipt.terms.paid_wh, OPENING_WH + 3_000);
+
+    force_state(&mut cooperative, ValleyState::Applied);
+    (0..3).for_each(|_| cooperative.gossip_among(&[SELLER, ChargerId(1), ChargerId(2), REMOTE, NEWCOMER]));
+    assert_whole_history(&cooperative, NEWCOMER);
+    assert!(cooperative.buy_energy(DriverId(2), NEWCOMER, 1_000).is_err());
+}
+
+/// Asserts that `charger` holds every entry that is final at the seller, and has finalized it.
+#[track_caller]
+fn assert_whole_history(cooperative: &Cooperative, charger: ChargerId) {
+    let replica = get_replica(cooperative, charger);
+    assert!(replica.list_log_ids().all(|log| replica.get_start_length(log) == 0));
+    assert_eq!(cooperative.machines[charger].list_final_claims(), cooperative.machines[SELLER].list_final_claims());
+}
+
+#[test]
+fn snapshot_that_is_fetched_for_its_records_skips_no_entry() {
+    let mut cooperative = CERTIFIED.load();
+    cooperative.machines[NEWCOMER].charger.tuning.min_skipped_entry_count = DEFAULT_MIN_SKIPPED_ENTRY_COUNT;
+    // Phones no longer carry the records of a snapshot of this age.
+    cooperative.time += 30 * ROUND_S;
+    run_trips_without_entries(&mut cooperative, &RUNNING, NEWCOMER, 3);
+    let replica = get_replica(&cooperative, NEWCOMER);
+    assert!(replica.find_base_snapshot(get_valley(LONG_LOG)).is_some() && replica.has_sparse_records());
+    assert_eq!(replica.get_held_length(LONG_LOG), 0);
+    catch_up(&mut cooperative, NEWCOMER);
+    assert_whole_history(&cooperative, NEWCOMER);
 }

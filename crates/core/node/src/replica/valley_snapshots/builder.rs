@@ -157,9 +157,11 @@ impl SnapshotBuilder {
     }
 
     fn begin_log(&self, log: ChargerId, replica: &Replica) -> Option<Stage> {
-        let base = replica
-            .open_base_snapshot(log)
-            .filter(|base| (1..=self.scope.get_start(log)).contains(&base.descriptor.scope.get_start(log)));
+        // The exports of `log` omit what the other logs have passed, so the base must be no later in any of them.
+        let base = replica.open_base_snapshot(log).filter(|base| {
+            let scope = &base.descriptor.scope;
+            scope.get_start(log) > 0 && scope.list_starts().all(|(id, start)| start <= self.scope.get_start(id))
+        });
         Some(match base {
             Some(base) => Stage::ReplayToStart(base.read_state(log)?.into(), base.read_exports(log)?),
             None => Stage::ReplayToStart(LogState::new(log).into(), LogExports::default()),

@@ -50,7 +50,7 @@ pub(super) struct ValleyCatalog {
     pub waiting_contact_count: Option<u32>,
 }
 
-/// Orders the snapshots of one valley. Only a lying proposer causes two of one round.
+/// Orders the snapshots of one valley. Validators draft theirs in the same round, so the last may have fewer entries.
 fn get_rank(descriptor: &SnapshotDescriptor) -> impl Ord + use<> {
     (descriptor.scope.round, descriptor.file.root)
 }

@@ -47,6 +47,12 @@ pub(super) struct LogExports {
     pub requests: VecDeque<DatedRequest>,
 }
 
+impl LogExports {
+    pub fn find_transfer(&self, sequence: u32) -> Option<Transfer> {
+        Some(self.transfers[self.transfers.binary_search_by_key(&sequence, |&(sequence, _)| sequence).ok()?].1)
+    }
+}
+
 /// Lists `start`, and then earlier lengths at doubling distances, without 0. A node whose guard names an earlier length
 /// takes its entries from the nearest of them.
 ///

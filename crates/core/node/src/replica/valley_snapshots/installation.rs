@@ -34,7 +34,10 @@ impl Replica {
             |&(id, start): &(ChargerId, u32)| self.get_prefix(id).is_some_and(|prefix| prefix.get_length() < start);
         let mut logs = base.scope.list_starts().filter(is_behind).peekable();
         logs.peek()?;
-        let may_restart = self.has_sparse_records() || self.is_start_needed(base, round);
+        // A base that the node has fetched for its records or for a transfer is no reason to skip entries. Once one log has
+        // a start the others follow, although fewer entries are then missing.
+        let has_start = || base.scope.lengths.iter().any(|&(id, _)| self.get_start_length(id) > 0);
+        let may_restart = self.is_start_needed(base, round) || has_start();
         let watermark = self.read_backup_watermark().unwrap_or_default();
         logs.find_map(|(id, start)| {
             let (first_length, held) = (self.get_start_length(id), self.get_held_length(id));
@@ -44,7 +47,7 @@ impl Replica {
             // It drops only what the office has backed up, or the little that has reached a new or emptied charger.
             let may_drop = held <= watermark.get_length(id) || held - first_length <= start / 2;
             let length = list_anchor_lengths(start).into_iter().find(|&length| self.can_start_at(id, length))?;
-            ((may_restart || self.get_log_target(id) == ValleyState::Certified) && may_drop && length > held)
+            (may_restart && self.get_log_target(id) != ValleyState::Certified && may_drop && length > held)
                 .then_some((id, LogChange::Restart(length)))
         })
     }

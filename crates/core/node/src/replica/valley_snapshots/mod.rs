@@ -20,7 +20,7 @@ use cowbridge_storage::StorageError;
 
 pub use self::catalog::VALLEY_SNAPSHOT_FILE;
 use self::catalog::{Catalog, ValleyCatalog};
-use self::format::SnapshotReader;
+use self::format::{LogExports, SnapshotReader};
 pub(crate) use self::installation::Installation;
 use self::jobs::Job;
 pub(crate) use self::jobs::SnapshotStep;
@@ -169,8 +169,25 @@ impl Replica {
 
     /// Returns the transfer out in the entry `source`, which precedes the start of its log.
     pub(super) fn read_snapshot_transfer(&self, source: EntryId) -> Option<Transfer> {
-        let transfers = self.read_base_snapshot(source.log, |base| base.read_exports(source.log))?.transfers;
-        Some(transfers[transfers.binary_search_by_key(&source.sequence, |&(sequence, _)| sequence).ok()?].1)
+        self.read_base_snapshot(source.log, |base| base.read_exports(source.log))?.find_transfer(source.sequence)
+    }
+
+    /// Returns the start of `log` in its valley's base and the exports before it, if that start exceeds `min_length`. The
+    /// node needs no entry of `log` for that.
+    fn read_base_exports(&self, log: ChargerId, min_length: u32) -> Option<(u32, LogExports)> {
+        let valley = self.directory.get_valleys().find_valley(log)?;
+        let start = Some(self.find_base_snapshot(valley)?.scope.get_start(log)).filter(|&start| start > min_length)?;
+        Some((start, self.open_base(valley)?.read_exports(log)?))
+    }
+
+    /// Like [`Self::read_base_exports`], with only the transfers.
+    pub(super) fn read_base_transfers(&self, log: ChargerId, min_length: u32) -> Option<(u32, Vec<(u32, Transfer)>)> {
+        self.read_base_exports(log, min_length).map(|(start, exports)| (start, exports.transfers))
+    }
+
+    /// Returns the transfer out in the entry `source`, if the base of its valley covers that.
+    pub(super) fn find_base_transfer(&self, source: EntryId) -> Option<Transfer> {
+        self.read_base_exports(source.log, source.sequence)?.1.find_transfer(source.sequence)
     }
 
     /// Returns the number below which the snapshots stand for all records: the least end among the applied valleys.
