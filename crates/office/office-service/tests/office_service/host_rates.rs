@@ -1,15 +1,19 @@
 //! A host's own rate follows the sales that move to that host, and no change makes it a loss without confirmation.
 
+use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::host_rates::SetHostRate;
 use cowbridge_office_service::imports::ImportChargers;
 use cowbridge_office_service::money::ClosePeriod;
 use cowbridge_office_service::prices::{SetPrice, WithdrawPrice};
+use cowbridge_office_service::retirement::{AcceptAuthorizedSales, ListLateSales};
 use cowbridge_office_service::tariffs::{AssignTariff, ImportTariffs, SetTariff, WithdrawTariff};
+use cowbridge_office_service::validators::SetAutomaticPlans;
 use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::{Cooperative, build_file, build_price};
 use crate::host_changes::{correct_host, read_next_entry, set_host, set_host_at};
 use crate::payout_audit::assert_audits_pass;
+use crate::retirements::schedule_retirement;
 use crate::tariffs::{
     build_assignment, build_host_rate, build_tariff, charge_car, create_priced_cooperative, list_host_rates,
     list_payouts,
@@ -159,4 +163,22 @@ fn reading_gives_each_booked_sale_the_rate_of_its_host() {
         assert_eq!(list_payouts(&cooperative, None), expected, "is_import_late={is_import_late}");
         assert_eq!(list_host_rates(&cooperative), [(OTHER_HOST.into(), Some(10)), ("Member host 1".into(), Some(20))]);
     }
+}
+
+#[test]
+fn undecided_late_sale_gets_the_rate_of_the_corrected_host() {
+    let mut cooperative = create_mistaken_cooperative();
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
+    cooperative.spread_updates();
+    charge_car(&mut cooperative, 10_000, 15_000);
+    cooperative.plug_in(0, 5, 0);
+    schedule_retirement(&cooperative, "C5", 0);
+    assert_eq!(cooperative.call(RunDuties).retired_chargers, ["C5"]);
+    (0..2).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+    cooperative.plug_in(0, 0, 0);
+    cooperative.spread_updates_among(0..5);
+    assert_eq!(cooperative.call(ListLateSales).len(), 1);
+    correct_host(&cooperative, "Member host 1");
+    cooperative.call(AcceptAuthorizedSales);
+    assert_eq!(list_payouts(&cooperative, None), [("Dairy".into(), 1_000, 25), ("Member host 1".into(), 10_000, 200)]);
 }

@@ -2,6 +2,7 @@
 
 use cowbridge_office::PhoneTerms;
 use cowbridge_office_service::accounts::{self, CloseAccount};
+use cowbridge_office_service::charger_replacement::ReplaceCharger;
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::money::{ClosePeriod, MakeGood, RefundAccount};
 use cowbridge_office_service::phones::{AddPhone, FindSharedAccount, RemovePhone};
@@ -429,6 +430,25 @@ fn late_redemption_without_a_sale_is_replaced_unless_its_voucher_is_refunded() {
         assert_eq!(spend_remaining_credit(&mut cooperative), expected_wh);
         assert_eq!(cooperative.get_balances_minor([SoldVouchers, Losses]), [0; 2]);
     }
+}
+
+#[test]
+fn late_redemption_of_a_voucher_that_is_valid_at_a_successor_is_not_booked() {
+    let mut cooperative = create_cooperative();
+    cooperative.call(SetAutomaticPlans { is_automatic: false });
+    let (batch, links) = issue_batch(&cooperative, 1);
+    cooperative.spread_updates();
+    redeem_voucher(&mut cooperative, GUEST, &links[0]);
+    cooperative.charge_car(GUEST, 5, 20_000);
+    cooperative.plug_in(GUEST, 5, 0);
+    let (charger, request) = ("C5".into(), cooperative.build_enrollment("C5-2", "C6").request);
+    cooperative.call(ReplaceCharger { charger, successor: None, request, grace_days: 0, is_only_office: true });
+    (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
+    assert_eq!(cooperative.call(ListVoucherBatches)[0].charger, "C5-2");
+    carry_late_entries(&mut cooperative);
+    cooperative.call(AcceptAuthorizedSales);
+    assert_eq!(list_states(&cooperative, &batch), ["unsold"]);
+    assert_eq!(cooperative.get_balances_minor([OwedToHosts, PrepaidCredit, Chargebacks]), [-600, 0, 800]);
 }
 
 #[test]

@@ -139,7 +139,8 @@ impl<'a> SaleTermIndex<'a> {
         Ok([totals, stored])
     }
 
-    /// Gives the open period's sessions the hosts' rates that have arrived since their booking, as after a restore.
+    /// Gives the open period's sessions, and the late sales that are not booked, the hosts' rates that have been signed or
+    /// have come back since they were stored.
     pub fn apply_host_payouts(self, directory: &Directory, time: i64) -> Result<()> {
         let applied: Vec<RecordNumber> = self.treasury.query_rows("SELECT * FROM host_payout_records", [])?;
         let (applied, mut start_times) = (HashSet::<RecordNumber>::from_iter(applied), BTreeSet::new());
@@ -168,6 +169,16 @@ impl<'a> SaleTermIndex<'a> {
                     total.add_amounts(TariffAmounts::from_session(&session, &terms, false), 1);
                     total.add_amounts(TariffAmounts::from_session(&session, &old_terms, false), -1);
                 }
+            }
+            let sql = "SELECT *, 0 AS tariff FROM late_sales AS late WHERE charger = ?1
+                       AND NOT EXISTS (SELECT 1 FROM sessions WHERE charger = ?1 AND sequence = late.sequence)";
+            for sale in self.treasury.query_rows::<Session>(sql, [charger])? {
+                let host_payout_minor_per_kwh = resolve_terms(None, sale.start_time).host_payout_minor_per_kwh;
+                self.replace_terms(
+                    charger,
+                    sale.sequence,
+                    &SaleTerms { host_payout_minor_per_kwh, ..self.load_terms(&sale)? },
+                )?;
             }
             if !totals.is_empty() {
                 self.store_totals(totals)?;
