@@ -834,3 +834,17 @@ Suppressing the correction does not work: the two grants may name different char
 **Cost.** One table. During a hold, `reconcile` shows the surplus as a discrepancy.
 
 **Tests.** `member_owes_a_replacement_that_two_copies_of_the_office_have_granted`, and the same for a settlement.
+
+### A backup lacked the ballots, so a restored office forgot what was final
+
+**Found by** the lifecycle swarm, on seeds 820090 and 820176. It was first taken for the usual wait after a restore, and the swarm was made to tolerate `LedgerIncomplete`.
+
+**How it showed.** After a restore on a new machine, a log that had 70 final entries in the backup had none. Another log had applied a transfer from it, and could not be replayed, so every duty that reads the books failed until phones had proved the source final again.
+
+**Cause.** Ballots are in the secure directory. A mirror has them, and a backup did not. The office derived finality anew from its stored statements, which on these seeds no longer proved it for that log.
+
+**Fix.** A backup has the ballots in `vote-guard.age`, and a restore takes those of the newest ledger of the treasury's own history. Backups of earlier releases still wait for phones.
+
+**Cost.** About 19 B per log.
+
+**Tests.** `backup_keeps_the_ballots_that_record_what_is_final`. The swarm restores the ballots and tolerates no error. `office_that_is_restored_without_its_ballots_completes_its_ledger` runs the former scripts, and requires a complete ledger at the last visit.

@@ -16,7 +16,7 @@ use crate::charger_keys::ISSUED_DIRECTORY;
 use crate::directory::{DATA_DIRECTORY, DATABASE_FILE, GENESIS_FILE, ROSTER_FILE, TREASURY_DIRECTORY};
 use crate::key_backup::{FileCipher, Secrets, find_unseen_passphrase};
 use crate::mirror::{Mirror, PENDING_MANIFEST_FILE};
-use crate::mirror_ledger::MirrorLedger;
+use crate::mirror_ledger::{MirrorLedger, read_vote_guard};
 use crate::{Command, Context};
 
 pub(crate) const MANIFEST_FILE: &str = "manifest";
@@ -24,6 +24,8 @@ pub(crate) const KEY_FILE: &str = "key.age";
 const ENCRYPTED_EXTENSION: &str = "age";
 /// In the office's treasury directory, so that no plaintext reaches the disk of the backup.
 const DATABASE_COPY_FILE: &str = "backup-copy.sqlite";
+/// The ballots, which record what is final. The data directory alone may no longer prove that.
+pub(crate) const VOTE_GUARD_FILE: &str = "vote-guard";
 const MIN_PASSPHRASE_LENGTH: usize = 12;
 
 /// Written last, so an interrupted backup has none.
@@ -123,6 +125,8 @@ fn write_encrypted_files(context: &Context, target: &Path) -> anyhow::Result<Vec
     scopeguard::defer! { remove_copy() }
     copy_database(context, &copy_path)?;
     files.push(encrypt_file(&copy_path, &get_database_file())?);
+    fs::write(&copy_path, read_vote_guard(source)?)?;
+    files.push(encrypt_file(&copy_path, Path::new(VOTE_GUARD_FILE))?);
     Ok(files)
 }
 

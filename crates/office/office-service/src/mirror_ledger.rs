@@ -77,6 +77,10 @@ pub(crate) struct MirrorLedger {
     directory: PathBuf,
 }
 
+pub(crate) fn read_vote_guard(office_path: &Path) -> anyhow::Result<Vec<u8>> {
+    Ok(FileDisk::open_read_only(&office_path.join(SECURE_DIRECTORY))?.read_register(VOTE_GUARD_REGISTER)?)
+}
+
 impl MirrorLedger {
     pub fn new(mirror_path: &Path) -> Self {
         Self { directory: mirror_path.join(LEDGER_DIRECTORY) }
@@ -89,9 +93,7 @@ impl MirrorLedger {
 
     /// Makes the copy equal to the ledger of the office at `office_path`, durably. Nothing may change that meanwhile.
     pub fn update_from_office(&self, office_path: &Path, time: i64) -> anyhow::Result<()> {
-        let vote_guard =
-            FileDisk::open_read_only(&office_path.join(SECURE_DIRECTORY))?.read_register(VOTE_GUARD_REGISTER)?;
-        self.update_from(&office_path.join(DATA_DIRECTORY), vote_guard, time)
+        self.update_from(&office_path.join(DATA_DIRECTORY), read_vote_guard(office_path)?, time)
     }
 
     fn update_from(&self, data_directory: &Path, vote_guard: Vec<u8>, time: i64) -> anyhow::Result<()> {

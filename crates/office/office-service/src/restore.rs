@@ -167,9 +167,10 @@ pub fn restore_office(directory: &OfficeDirectory, request: &Restore) -> anyhow:
         let staging_directory = replaced_directory.join("staging-secure");
         let mut secure_disk = FileDisk::open(&staging_directory)?;
         provision_identity(&mut secure_disk, &identity)?;
-        // The treasury has booked what was final for a mirror of its own history.
-        let mut related_sources = sources.iter().filter(|source| !diverged_sources.iter().any(|it| it == source.path));
-        if let Some(vote_guard) = related_sources.find_map(|source| source.vote_guard.as_ref()) {
+        // The treasury has booked what was final for a copy of its own history.
+        let related_sources = sources.iter().filter(|source| !diverged_sources.iter().any(|it| it == source.path));
+        let vote_guards = related_sources.filter_map(|it| Some((it.ledger.as_ref()?.1, it.vote_guard.as_ref()?)));
+        if let Some((_, vote_guard)) = vote_guards.min_by_key(|&(time, _)| Reverse(time)) {
             secure_disk.write_register(VOTE_GUARD_REGISTER, vote_guard)?;
         }
         move_aside(target, SECURE_DIRECTORY, &replaced_directory)?;

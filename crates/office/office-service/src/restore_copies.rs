@@ -14,7 +14,9 @@ use jiff::Timestamp;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 
-use crate::backup::{KEY_FILE, MANIFEST_FILE, Manifest, get_database_file, get_plain_path, hash_file, is_descendant};
+use crate::backup::{
+    KEY_FILE, MANIFEST_FILE, Manifest, VOTE_GUARD_FILE, get_database_file, get_plain_path, hash_file, is_descendant,
+};
 use crate::directory::DATA_DIRECTORY;
 use crate::key_backup::FileCipher;
 use crate::mirror::{PENDING_MANIFEST_FILE, STOPPED_MANIFEST_FILE, read_stopped_hash};
@@ -120,7 +122,8 @@ impl<'a> Original<'a> {
         let data_directory = directory.join(DATA_DIRECTORY);
         let mut ledger = (has_intact_data && data_directory.exists()).then_some((data_directory, self.manifest.time));
         let (mirror_ledger, ledger_directory) = (MirrorLedger::new(self.path), directory.join(LEDGER_DIRECTORY));
-        let mut vote_guard = None;
+        // A backup of release 0.4.0 or earlier has none.
+        let mut vote_guard = ledger.as_ref().and_then(|_| fs::read(directory.join(VOTE_GUARD_FILE)).ok());
         if mirror_ledger.exists() {
             fs::create_dir(&ledger_directory)?;
             match mirror_ledger.extract_to(&ledger_directory) {

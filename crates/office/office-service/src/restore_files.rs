@@ -14,7 +14,7 @@ use cowbridge_storage::{Disk, FileDisk, MemoryDisk, sync_file};
 use cowbridge_treasury::{RecordIndex, Treasury};
 use itertools::Itertools;
 
-use crate::backup::{KEY_FILE, copy_file, get_database_file, get_plain_path};
+use crate::backup::{KEY_FILE, VOTE_GUARD_FILE, copy_file, get_database_file, get_plain_path};
 use crate::charger_keys::ISSUED_DIRECTORY;
 use crate::directory::{CONFIG_FILE, DATA_DIRECTORY, GENESIS_FILE, ROSTER_FILE, SECURE_DIRECTORY};
 use crate::restore_sources::{Source, find_intact_file};
@@ -171,8 +171,9 @@ impl<'a> FileRestore<'a> {
         // An older source may have a file that has been deleted on purpose.
         let files = self.sources[0].manifest.files.iter().map(|(file, _)| get_plain_path(file));
         for file in files.chain(self.unusable_files.iter().map(PathBuf::from)) {
-            let is_setting =
-                !file.starts_with(DATA_DIRECTORY) && file != Path::new(KEY_FILE) && file != get_database_file();
+            let is_setting = !file.starts_with(DATA_DIRECTORY)
+                && ![KEY_FILE, VOTE_GUARD_FILE].map(Path::new).contains(&&*file)
+                && file != get_database_file();
             let target = self.office_path.join(&file);
             if let Some(source) = find_intact_file(self.sources, &file).filter(|_| is_setting && !target.exists()) {
                 copy_file(&source, &target)?;

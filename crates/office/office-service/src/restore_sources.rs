@@ -21,7 +21,7 @@ pub(crate) struct Source<'a> {
     pub database: DatabaseCopy,
     /// The copy of the data directory and its time, if it is intact.
     pub ledger: Option<(PathBuf, i64)>,
-    /// That of a mirror's intact ledger.
+    /// The ballots that belong to `ledger`.
     pub vote_guard: Option<Vec<u8>>,
     /// Whether it is a mirror that an office has activated, and none has marked as stopped.
     pub is_mirror: bool,

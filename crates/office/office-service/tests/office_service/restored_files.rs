@@ -5,9 +5,11 @@ use std::fs;
 use cowbridge_office_service::accounts::Block;
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::duties::RunDuties;
+use cowbridge_office_service::key_backup::GetPassphrase;
 use cowbridge_office_service::reports::{GetMember, ListUnmatchedGrants};
 use cowbridge_office_service::restore::{Restore, restore_office};
 use cowbridge_protocol::ChargerId;
+use cowbridge_storage::{Disk, FileDisk};
 use cowbridge_treasury::Account::PrepaidCredit;
 
 use crate::cooperative::{Cooperative, copy_directory};
@@ -76,4 +78,26 @@ fn certificate_of_the_app_is_backed_up_encrypted() {
     for (name, text) in files {
         assert_eq!(fs::read_to_string(cooperative.get_path("office").join(name)).unwrap(), text);
     }
+}
+
+#[test]
+fn backup_keeps_the_ballots_that_record_what_is_final() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, ChargerId(0), "A", "4.00");
+    cooperative.charge_car(0, 0, 1_000);
+    let read_ballots = |cooperative: &Cooperative| {
+        FileDisk::open_read_only(&cooperative.get_path("office/secure")).unwrap().read_register("vote-guard").unwrap()
+    };
+    let earlier_ballots = read_ballots(&cooperative);
+    cooperative.spread_updates();
+    cooperative.back_up_office();
+    let ballots = read_ballots(&cooperative);
+    assert_ne!(ballots, earlier_ballots);
+    let (passphrase, sources) = (Some(cooperative.call(GetPassphrase)), vec![cooperative.get_path("backup")]);
+    cooperative.service = None;
+    fs::remove_dir_all(cooperative.get_path("office")).unwrap();
+    restore_office(&cooperative.get_directory(), &Restore { sources, passphrase, replaces_damaged_treasury: false })
+        .unwrap();
+    assert_eq!(read_ballots(&cooperative), ballots);
+    assert!(!cooperative.get_path("office/vote-guard").exists());
 }

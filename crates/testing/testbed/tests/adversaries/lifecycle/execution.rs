@@ -17,7 +17,7 @@ use cowbridge_protocol::{
     BLOCK_LENGTH, ChargerId, ChargerInfo, DriverId, Operation, SegmentWriter, TransferOrder, ValidatorPlan,
 };
 use cowbridge_scenario::DAY_S;
-use cowbridge_storage::MemoryDisk;
+use cowbridge_storage::{Disk, MemoryDisk};
 use cowbridge_sync::Peer;
 
 use super::actions::{Action, BUSY_VALLEY, CHARGER_COUNT, Party, Script, TAMPERED, VALLEYS};
@@ -31,6 +31,7 @@ const FORCED_START_DAY: usize = 3;
 const FIRST_PLAN_DAY: usize = 8;
 const DRAIN_TOURS_PER_DAY: usize = 2;
 const TRANSFER_WH: u32 = 1_000;
+const VOTE_GUARD_REGISTER: &str = "vote-guard";
 
 static FOUNDING: LazyLock<Founding> = LazyLock::new(create_founding);
 /// It has the same keys and network.
@@ -51,7 +52,13 @@ struct Execution {
     unissued_chargers: BTreeSet<ChargerId>,
     data_backups: BTreeMap<ChargerId, MemoryDisk>,
     office_data: MemoryDisk,
-    office_backup: MemoryDisk,
+    office_secure: MemoryDisk,
+    /// The data directory and the ballots.
+    office_backup: (MemoryDisk, Option<Vec<u8>>),
+    /// Those of release 0.4.0 do not.
+    backups_have_ballots: bool,
+    /// Whether a duty has refused an incomplete ledger at the last visit.
+    is_ledger_incomplete: bool,
     /// The validators of each plan that was published for the busy valley.
     planned_validators: Vec<Vec<ChargerId>>,
     /// The chargers that have at some time held the closure of the busy valley's founding plan.
@@ -67,12 +74,17 @@ struct Execution {
 
 /// Checks the invariants after every trip, and convergence after the drain. Returns the counts of what took effect.
 pub fn run_script(script: &Script) -> anyhow::Result<Metrics> {
-    let mut execution = Execution::new(script)?;
+    run_script_with_backups(script, true)
+}
+
+pub fn run_script_with_backups(script: &Script, backups_have_ballots: bool) -> anyhow::Result<Metrics> {
+    let mut execution = Execution { backups_have_ballots, ..Execution::new(script)? };
     for action in &script.actions {
         execution.apply_action(action).with_context(|| format!("{action:?}"))?;
         execution.cooperative.time += 3_600;
     }
     execution.drain_network(&script.drain_route)?;
+    ensure!(!execution.is_ledger_incomplete, "the office's ledger is incomplete at the last visit");
     Ok(execution.metrics)
 }
 
@@ -110,7 +122,10 @@ impl Execution {
             policy,
             data_backups: BTreeMap::new(),
             office_data: MemoryDisk::new(),
-            office_backup: MemoryDisk::new(),
+            office_secure: MemoryDisk::new(),
+            office_backup: Default::default(),
+            backups_have_ballots: true,
+            is_ledger_incomplete: false,
             planned_validators: Vec::new(),
             closure_witnesses: BTreeSet::new(),
             retired_chargers: BTreeSet::new(),
@@ -179,9 +194,12 @@ impl Execution {
             Action::Enroll { valley, neighbor } => self.enroll_charger(valley, neighbor)?,
             Action::IssueKey(charger) => self.issue_key(charger)?,
             Action::ResumeOffice => RecordRecovery::new(&mut self.cooperative.office).accept_records(time)?,
-            Action::BackUpOffice => self.office_backup = self.office_data.copy_contents(),
+            Action::BackUpOffice => {
+                let ballots = self.backups_have_ballots.then(|| self.office_secure.read_register(VOTE_GUARD_REGISTER));
+                self.office_backup = (self.office_data.copy_contents(), ballots.transpose()?);
+            }
             Action::RestoreOffice => {
-                self.office_data = self.office_backup.copy_contents();
+                (self.office_data, self.office_secure) = (self.office_backup.0.copy_contents(), MemoryDisk::new());
                 self.has_restored_office = true;
                 self.open_office(false)?;
                 let lease = MemoryLease::new(self.take_serial_number());
@@ -232,6 +250,7 @@ impl Execution {
 
     fn visit_office(&mut self) -> anyhow::Result<()> {
         self.cooperative.send_courier_to_office();
+        self.is_ledger_incomplete = false;
         let (office, time) = (&mut self.cooperative.office, self.cooperative.time);
         for duty in list_duties(office.find_hold(false).is_some()) {
             let DutyKind::Ledger(duty) = duty.kind else { continue };
@@ -239,8 +258,11 @@ impl Execution {
                 Ok(DutyOutcome::Replacements(replacements)) => {
                     self.metrics.add("replacements", replacements.len() as u64)
                 }
-                // Phones complete a restored ledger. The balances after the drain require that.
-                Err(OfficeError::LedgerIncomplete { .. }) if self.has_restored_office => {}
+                // Without its ballots, the office may have applied a transfer whose source is no longer final there.
+                Err(OfficeError::LedgerIncomplete { .. }) if self.has_restored_office && !self.backups_have_ballots => {
+                    self.is_ledger_incomplete = true;
+                    self.metrics.add("incomplete_ledgers", 1);
+                }
                 result => _ = result?,
             }
         }
@@ -320,8 +342,13 @@ impl Execution {
     }
 
     fn open_office(&mut self, has_complete_history: bool) -> anyhow::Result<()> {
-        let mut disks = Disks { data: Box::new(self.office_data.clone()), secure: Box::new(MemoryDisk::new()) };
+        let mut disks =
+            Disks { data: Box::new(self.office_data.clone()), secure: Box::new(self.office_secure.clone()) };
         provision_identity(&mut *disks.secure, &FOUNDING.office_identity)?;
+        self.office_backup
+            .1
+            .iter()
+            .try_for_each(|ballots| disks.secure.write_register(VOTE_GUARD_REGISTER, ballots))?;
         let network = self.cooperative.founding.network.clone();
         self.cooperative.office = Office::open(network, self.policy.clone(), disks, self.cooperative.time)?;
         if self.is_rollout {

@@ -12,7 +12,7 @@ use cowbridge_audit::Metrics;
 use rayon::prelude::*;
 
 use self::actions::{Script, Theme, draw_script};
-use self::execution::run_script;
+use self::execution::{run_script, run_script_with_backups};
 use crate::swarm::read_seeds;
 
 /// Shrinking a script costs about one run per action.
@@ -83,6 +83,23 @@ fn honest_chargers_continue_after_rare_events_around_abandonments() {
     let counter_names =
         ["abandonments", "abandonment_plans", "reserved_successors", "replacements", "convictions", "moved_chargers"];
     check_swarm(0..96, Theme::Abandonment, &counter_names);
+}
+
+/// In the two named seeds, the stored statements no longer prove that the source of an applied transfer is final.
+#[test]
+fn office_that_is_restored_without_its_ballots_completes_its_ledger() {
+    for seed in [820_090, 820_176] {
+        let script = draw_script(seed, Theme::Abandonment);
+        run_script(&script).expect("with its ballots, no duty refuses the ledger");
+        assert!(run_script_with_backups(&script, false).unwrap().counters.contains_key("incomplete_ledgers"));
+    }
+    let has_restore = |script: &Script| script.actions.iter().any(|it| matches!(it, actions::Action::RestoreOffice));
+    Vec::from_iter(read_seeds(0..32)).into_par_iter().for_each(|seed| {
+        let scripts = [Theme::Operation, Theme::Rollout, Theme::Abandonment].map(|theme| draw_script(seed, theme));
+        for script in scripts.into_iter().filter(has_restore) {
+            run_script_with_backups(&script, false).unwrap_or_else(|error| panic!("seed={seed}: {error:#}"));
+        }
+    });
 }
 
 /// Charger 5 is retired before the previous key change has reached it.
