@@ -105,8 +105,13 @@ mod tests {
 
     fn open_service() -> (TempDir, OfficeService, PublicKey) {
         let root = tempfile::tempdir().unwrap();
-        let (directory, roster) =
-            (OfficeDirectory { path: root.path().join("office") }, root.path().join("roster.csv"));
+        let (directory, roster) = (
+            OfficeDirectory {
+                path: root.path().join("office"),
+                machine: crate::Machine::simulate(0, root.path().into()),
+            },
+            root.path().join("roster.csv"),
+        );
         std::fs::write(&roster, "charger_id,valley\nA,V\nB,V\nC,V\nD,V\n").unwrap();
         found_office(&directory, Founding { roster, ..Founding::default() }, 0).unwrap();
         (root, OfficeService::open(directory).unwrap(), SecretKey::from([1; 32]).get_public_key())
@@ -181,7 +186,7 @@ mod tests {
         let (_root, service, key) = open_service();
         service.find_revocation(&key).unwrap();
         let step = service.get_scheduler().push_contact_step::<()>(false, |_| panic!("injected panic"));
-        assert!(step.recv().is_err());
+        assert!(matches!(step.recv(), Err(std::sync::mpsc::RecvError)));
         assert!(thread::scope(|scope| scope.spawn(|| service.find_revocation(&key)).join()).is_err());
     }
 

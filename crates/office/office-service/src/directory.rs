@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::load_checkpoint;
 use crate::epoch_lease::SharedMemoryLease;
 
-use crate::{Bookkeeper, Query};
+use crate::{Bookkeeper, Machine, Query};
 
 pub const GENESIS_FILE: &str = "genesis";
 pub const ROSTER_FILE: &str = "roster";
@@ -35,6 +35,7 @@ pub const UNISSUED_DIRECTORY: &str = "unissued";
 #[derive(Clone)]
 pub struct OfficeDirectory {
     pub path: PathBuf,
+    pub machine: Machine,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -46,6 +47,10 @@ impl PortableFile for UnissuedKey {
 }
 
 impl OfficeDirectory {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, machine: Machine::default() }
+    }
+
     /// Opens the office, and locks its directories until it is dropped.
     pub fn open_office(&self, time: i64) -> anyhow::Result<Office> {
         let secure = self.lock_secure_directory()?;
@@ -53,7 +58,8 @@ impl OfficeDirectory {
         let disks =
             Disks { data: Box::new(FileDisk::open(&self.path.join(DATA_DIRECTORY))?), secure: Box::new(secure) };
         let mut office = Office::open(network, policy.clone(), disks, time)?;
-        office.lease_epoch_from(SharedMemoryLease::new(office.get_node().get_identity().secret_key.clone()));
+        let office_key = office.get_node().get_identity().secret_key.clone();
+        office.lease_epoch_from(SharedMemoryLease::new(office_key, self.machine.clone()));
         let installation = self.read_installation(&office)?;
         ValidatorPlanner::new(&mut office).set_installation(installation);
         Ok(office)
@@ -194,7 +200,7 @@ impl OfficeDirectory {
 
     /// Generates a charger's key, and keeps it until `office enroll-charger` issues it.
     pub(crate) fn create_charger_key(&self) -> anyhow::Result<PublicKey> {
-        let secret_key = SecretKey::from(rand::random::<[u8; 32]>());
+        let secret_key = SecretKey::from(self.machine.draw_random::<[u8; 32]>());
         let public_key = secret_key.get_public_key();
         self.write_unissued_key(&UnissuedKey(secret_key))?;
         Ok(public_key)

@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use cowbridge_office::EpochLease;
 use cowbridge_protocol::{ChargerId, Epoch, RecordNumber, SecretKey};
 
-const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
+use crate::Machine;
+
 const CONFIRMED_END_OFFSET: u64 = size_of::<Token>() as u64;
 const BOOT_TIME_OFFSET: u64 = CONFIRMED_END_OFFSET + size_of::<RecordNumber>() as u64;
 /// The boot time is rounded to seconds, and a leap second moves it.
@@ -43,13 +44,14 @@ fn update_boot_time(file: &File, path: &Path) -> io::Result<()> {
 /// charger index.
 pub(crate) struct SharedMemoryLease {
     office_key: SecretKey,
+    machine: Machine,
     /// The next number of an epoch whose file could not be created, and which only this process can continue.
     private_number: Option<RecordNumber>,
 }
 
 impl SharedMemoryLease {
-    pub fn new(office_key: SecretKey) -> Self {
-        Self { office_key, private_number: None }
+    pub fn new(office_key: SecretKey, machine: Machine) -> Self {
+        Self { office_key, machine, private_number: None }
     }
 
     /// Call it only where the key is generated, when no copy can exist.
@@ -59,7 +61,7 @@ impl SharedMemoryLease {
 
     fn get_path(&self, epoch: Epoch) -> PathBuf {
         let name = hex::encode(self.office_key.derive::<16>("epoch lease name", &epoch));
-        Path::new(SHARED_MEMORY_DIRECTORY).join(format!("cowbridge-epoch-{name}"))
+        self.machine.get_lease_directory().join(format!("cowbridge-epoch-{name}"))
     }
 
     fn compute_token(&self, number: RecordNumber) -> Token {
@@ -110,12 +112,12 @@ impl EpochLease for SharedMemoryLease {
 
     fn claim_charger_index(&mut self, index: ChargerId) -> bool {
         let name = hex::encode(self.office_key.derive::<16>("charger index lease name", &index));
-        let result = File::create_new(Path::new(SHARED_MEMORY_DIRECTORY).join(format!("cowbridge-index-{name}")));
+        let result = File::create_new(self.machine.get_lease_directory().join(format!("cowbridge-index-{name}")));
         !result.is_err_and(|error| error.kind() == io::ErrorKind::AlreadyExists)
     }
 
     fn begin_epoch(&mut self, generation: u32) -> Epoch {
-        let epoch = Epoch::new(generation, rand::random());
+        let epoch = Epoch::new(generation, self.machine.draw_random());
         self.offer_number(epoch.get_first_number() + 1);
         epoch
     }
@@ -140,8 +142,10 @@ mod tests {
 
     #[test]
     fn each_number_goes_to_one_copy_and_to_none_after_a_reboot() {
-        let key = SecretKey::from(rand::random::<[u8; 32]>());
-        let [mut original, mut copy] = [(); 2].map(|()| SharedMemoryLease::new(key.clone()));
+        let directory = tempfile::tempdir().unwrap();
+        let machine = Machine::simulate(0, directory.path().into());
+        let [mut original, mut copy] =
+            [(); 2].map(|()| SharedMemoryLease::new(SecretKey::from([1; 32]), machine.clone()));
         let epoch = original.begin_epoch(1);
         let first = epoch.get_first_number();
         assert_eq!([first, first + 1].map(|number| copy.claim_number(number)), [false, true]);

@@ -90,7 +90,7 @@ pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) 
             daily_sessions,
         });
     }
-    let office_key = rand::random::<[u8; 32]>().into();
+    let office_key = directory.machine.draw_random::<[u8; 32]>().into();
     // Entries are dated in minutes since `start_time`, and none of those may span a change of rates at midnight.
     let start_time = time - time.rem_euclid(60);
     let (genesis, identity) = create_genesis(office_key, start_time, infos, &Openings::default());
@@ -100,7 +100,7 @@ pub fn found_office(directory: &OfficeDirectory, founding: Founding, time: i64) 
     enrollments.push(Record::sign_deferral(&identity.network, &identity.secret_key));
     let allowance = AllowanceHint::compute(Directory::new(genesis.roster.clone()), &visits, founding.online_interval_s);
     directory.publish_genesis(&GenesisFile { genesis, enrollments })?;
-    SharedMemoryLease::new(identity.secret_key.clone()).begin_founding_epoch();
+    SharedMemoryLease::new(identity.secret_key.clone(), directory.machine.clone()).begin_founding_epoch();
     directory.create_treasury()?;
     // The identity goes last, so an interrupted run leaves no usable office.
     provision_identity(&mut FileDisk::open(&directory.path.join(SECURE_DIRECTORY))?, &identity)?;

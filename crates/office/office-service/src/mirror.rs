@@ -147,7 +147,7 @@ impl Mirror {
     }
 
     fn get_office_directory(&self) -> OfficeDirectory {
-        OfficeDirectory { path: self.office_path.clone() }
+        OfficeDirectory::new(self.office_path.clone())
     }
 
     fn rename_manifest(&self, source: &str, target: &str) -> std::io::Result<()> {
@@ -339,7 +339,7 @@ mod tests {
             assert_eq!(list_manifests(&mirror), [false, true]);
             bail!("the disk is full")
         });
-        assert!(result.is_err());
+        assert_eq!(result.unwrap_err().root_cause().to_string(), "the disk is full");
         assert_eq!(list_manifests(&mirror), [true, false]);
     }
 
@@ -351,7 +351,7 @@ mod tests {
             mirror.get_office_directory().write_mirror_directory(None)?;
             bail!("the fsync of the directory has failed")
         });
-        assert!(result.is_err());
+        assert_eq!(result.unwrap_err().root_cause().to_string(), "the fsync of the directory has failed");
         assert_eq!(list_manifests(&mirror), [false, true]);
     }
 }

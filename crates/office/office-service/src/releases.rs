@@ -106,8 +106,13 @@ mod tests {
     #[test]
     fn publication_shows_that_its_file_is_lost() {
         let root = tempfile::tempdir().unwrap();
-        let (directory, roster) =
-            (OfficeDirectory { path: root.path().join("office") }, root.path().join("roster.csv"));
+        let (directory, roster) = (
+            OfficeDirectory {
+                path: root.path().join("office"),
+                machine: crate::Machine::simulate(0, root.path().into()),
+            },
+            root.path().join("roster.csv"),
+        );
         std::fs::write(&roster, "charger_id,valley\nA,V\nB,V\nC,V\nD,V\n").unwrap();
         found_office(&directory, Founding { roster, ..Founding::default() }, 0).unwrap();
         let is_missing =

@@ -187,8 +187,7 @@ fn parse_absolute_path(text: &str) -> std::io::Result<PathBuf> {
 }
 
 pub fn run_command(Arguments { directory, json, dry_run, command }: Arguments) -> anyhow::Result<ExitCode> {
-    let client =
-        &Client { office: OfficeClient { directory: OfficeDirectory { path: directory } }, is_dry_run: dry_run };
+    let client = &Client { office: OfficeClient { directory: OfficeDirectory::new(directory) }, is_dry_run: dry_run };
     let output = match command {
         Command::Init(arguments) => init::run_command(client, arguments)?,
         Command::EnrollCharger(arguments) => enroll_charger::run_command(client, arguments)?,

@@ -53,7 +53,7 @@ impl Server {
             .stderr(File::create(path.join("log"))?)
             .spawn()
             .with_context(|| format!("cannot start executable={}", executable.display()))?;
-        let client = OfficeClient { directory: OfficeDirectory { path: path.clone() } };
+        let client = OfficeClient { directory: OfficeDirectory::new(path.clone()) };
         let mut server = Self { client, process, _directory: directory };
         let address = loop {
             std::thread::sleep(Duration::from_millis(200));

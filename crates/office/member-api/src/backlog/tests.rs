@@ -42,8 +42,13 @@ impl Fixture {
     /// The app has the revision from before a payment of `PAYMENT_WH`.
     async fn new() -> Self {
         let (root, key) = (TempDir::new().unwrap(), SecretKey::from([7; 32]));
-        let (directory, roster) =
-            (OfficeDirectory { path: root.path().join("office") }, root.path().join("roster.csv"));
+        let (directory, roster) = (
+            OfficeDirectory {
+                path: root.path().join("office"),
+                machine: cowbridge_office_service::Machine::simulate(0, root.path().into()),
+            },
+            root.path().join("roster.csv"),
+        );
         let rows = String::from_iter((0..6).map(|index| format!("C{index},V,46.8{index},9.3\n")));
         fs::write(&roster, format!("charger_id,valley,latitude,longitude\n{rows}")).unwrap();
         found_office(&directory, Founding { roster, ..Founding::default() }, TIME).unwrap();

@@ -47,7 +47,7 @@ fn measure_step<T>(name: &str, run: impl FnOnce() -> T) -> T {
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let directory = OfficeDirectory { path: arguments.directory.clone() };
+    let directory = OfficeDirectory::new(arguments.directory.clone());
     if !directory.path.exists() {
         generator::generate_office(&directory, &arguments)?;
     }

@@ -243,7 +243,7 @@ fn refund_is_paid_only_once_its_recall_is_final() {
     assert_eq!(plan_refund(&cooperative), (2_000, Some(50_000), false));
     (0..2).for_each(|_| _ = cooperative.spread_updates_among(0..5));
     assert_eq!(plan_refund(&cooperative), (2_000, Some(40_000), false));
-    assert!(cooperative.try_call(CreatePaymentFile { execution_date: None }).is_err());
+    cooperative.assert_refusal(CreatePaymentFile { execution_date: None }, "no payee with a bank account is owed");
     (0..2).for_each(|_| _ = cooperative.spread_updates());
     assert_eq!(plan_refund(&cooperative), (800, None, true));
     assert_eq!(cooperative.call(CreatePaymentFile { execution_date: None }).total_minor, 800);

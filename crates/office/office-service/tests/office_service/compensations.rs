@@ -456,7 +456,7 @@ fn restored_office_with_an_old_ledger_returns_no_forgiven_advance() {
     (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
     cooperative.assert_refusal(build_decision(sequence, 25_000), "spent_wh=0");
     cooperative.restore_office("office", &["mirror"]);
-    assert!(cooperative.try_call(build_decision(sequence, 25_000)).is_err());
+    cooperative.assert_refusal(build_decision(sequence, 25_000), "spent_wh=0");
     (0..3).for_each(|_| _ = cooperative.spread_updates_among(0..5));
     cooperative.assert_refusal(build_decision(sequence, 25_000), "spent_wh=0");
 }

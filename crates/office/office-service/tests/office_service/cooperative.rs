@@ -23,7 +23,7 @@ use cowbridge_office_service::reports::{
 };
 use cowbridge_office_service::restore::{Restore, RestoreReport, restore_office};
 use cowbridge_office_service::{
-    Action, Actor, Call, Collection, DeskTopUp, Execute, OfficeDirectory, OfficeService, Request, ServiceError,
+    Action, Actor, Call, Collection, DeskTopUp, Execute, Machine, OfficeDirectory, OfficeService, Request, ServiceError,
 };
 use cowbridge_phone::{Phone, Region};
 use cowbridge_protocol::{ChargerId, Epoch, ReceiptTerms, SecretKey, TopUpRequest};
@@ -42,6 +42,7 @@ const START_TIME: i64 = 1_798_761_600;
 pub struct Cooperative {
     pub service: Option<OfficeService>,
     root: TempDir,
+    machine: Machine,
     clock: Arc<AtomicI64>,
     /// Added to the office's clock alone.
     pub office_clock_error_s: Arc<AtomicI64>,
@@ -49,6 +50,18 @@ pub struct Cooperative {
     pub chargers: Vec<Charger>,
     /// The last one is a courier.
     pub phones: Vec<Phone>,
+}
+
+/// `COWBRIDGE_OFFICE_SEED` repeats the tests with other keys and epochs.
+pub fn read_seed() -> u64 {
+    std::env::var("COWBRIDGE_OFFICE_SEED").map_or(0, |text| text.parse().expect("COWBRIDGE_OFFICE_SEED is a number"))
+}
+
+/// Returns the directory `office` in `root`, on a machine of its own.
+pub fn create_office_directory(root: &Path, seed: u64) -> OfficeDirectory {
+    let lease_directory = root.join("leases");
+    fs::create_dir(&lease_directory).unwrap();
+    OfficeDirectory { path: root.join("office"), machine: Machine::simulate(seed, lease_directory) }
 }
 
 pub fn build_file(text: &str) -> InputFile {
@@ -87,16 +100,20 @@ impl Cooperative {
 
     /// `extra_rows` follow those of valley V in the roster.
     pub fn with_extra_roster_rows(member_count: usize, installed_count: usize, extra_rows: &str) -> Self {
+        Self::found_with_seed(read_seed(), member_count, installed_count, extra_rows)
+    }
+
+    /// `seed` determines the keys and the epochs, so another one gives a foreign office.
+    pub fn found_with_seed(seed: u64, member_count: usize, installed_count: usize, extra_rows: &str) -> Self {
         let root = tempfile::tempdir().unwrap();
-        let (directory, roster) =
-            (OfficeDirectory { path: root.path().join("office") }, root.path().join("roster.csv"));
+        let (directory, roster) = (create_office_directory(root.path(), seed), root.path().join("roster.csv"));
         let rows = String::from_iter((0..CHARGER_COUNT).map(|index| format!("C{index},V,46.8{index},9.3\n")));
         fs::write(&roster, format!("charger_id,valley,latitude,longitude\n{rows}{extra_rows}")).unwrap();
         found_office(&directory, Founding { roster, ..Founding::default() }, START_TIME).unwrap();
         let region = Region::new(RosterFile::read(&directory.get_roster_path()).unwrap().build_directory().unwrap());
         let (service, office_clock_error_s, chargers, phones) = Default::default();
-        let mut this =
-            Self { service, root, clock: Arc::new(START_TIME.into()), office_clock_error_s, region, chargers, phones };
+        let (machine, clock) = (directory.machine, Arc::new(START_TIME.into()));
+        let mut this = Self { service, root, machine, clock, office_clock_error_s, region, chargers, phones };
         this.restart_office();
         (0..installed_count).for_each(|_| this.issue_next_charger());
         this.phones = (0..=member_count).map(|index| this.create_phone(index)).collect();
@@ -172,7 +189,11 @@ impl Cooperative {
     }
 
     pub fn get_directory(&self) -> OfficeDirectory {
-        OfficeDirectory { path: self.get_path("office") }
+        self.get_named_directory("office")
+    }
+
+    pub fn get_named_directory(&self, name: &str) -> OfficeDirectory {
+        OfficeDirectory { path: self.get_path(name), machine: self.machine.clone() }
     }
 
     /// Returns the new time.
@@ -183,7 +204,7 @@ impl Cooperative {
     pub fn open_service(&self, name: &str) -> OfficeService {
         let clocks = [self.clock.clone(), self.office_clock_error_s.clone()];
         let clock = move || clocks.iter().map(|clock| clock.load(Ordering::Relaxed)).sum();
-        OfficeService::open_with_clock(OfficeDirectory { path: self.get_path(name) }, Box::new(clock)).unwrap()
+        OfficeService::open_with_clock(self.get_named_directory(name), Box::new(clock)).unwrap()
     }
 
     pub fn restart_office(&mut self) {
@@ -417,7 +438,7 @@ impl Cooperative {
     pub fn get_founding_lease_path(&self) -> PathBuf {
         let identity = load_identity(&FileDisk::open_read_only(&self.get_path("office/secure")).unwrap()).unwrap();
         let name = hex::encode(identity.secret_key.derive::<16>("epoch lease name", &Epoch::FOUNDING));
-        format!("/dev/shm/cowbridge-epoch-{name}").into()
+        self.machine.get_lease_directory().join(format!("cowbridge-epoch-{name}"))
     }
 
     /// Deletes `lost_path`, and restores the office from `sources`.

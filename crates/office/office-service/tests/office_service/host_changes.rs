@@ -5,7 +5,7 @@ use std::fs;
 use std::sync::atomic::Ordering;
 
 use cowbridge_charger::BlockingContact;
-use cowbridge_office_service::bank::SetBankAccount;
+use cowbridge_office_service::bank::{FindBankAccount, SetBankAccount};
 use cowbridge_office_service::bank_decisions::RejectOrder;
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::imports::ImportChargers;
@@ -563,7 +563,11 @@ fn account_of_a_former_host_can_be_set_after_its_last_payout() {
     cooperative.call(build_mark_paid(&cooperative, "ORDER"));
     set_host(&cooperative, "Inn");
     let account = BankAccount { iban: "CH9300762011623852957".into(), ..BankAccount::default() };
+    let find_iban =
+        |payee: &str| cooperative.call(FindBankAccount(AccountHolder::Host(payee.into()))).map(|it| it.iban);
+    assert_eq!(find_iban("Dairy"), None);
     cooperative.call(SetBankAccount { holder: AccountHolder::Host("Dairy".into()), account });
+    assert_eq!(["Dairy", "Inn"].map(find_iban), [Some("CH9300762011623852957".into()), None]);
 }
 
 #[test]
@@ -775,6 +779,27 @@ fn lost_host_change_returns_with_its_record() {
     assert_eq!(close_period(&cooperative), [300, 1_500]);
 }
 
+/// The late change follows Inn's tenure, which has returned with its record.
+#[test]
+fn second_restore_does_not_backdate_a_change_from_long_after_the_first() {
+    for (payee, has_late_backup) in [("Dairy", true), ("Dairy", false), ("Inn", true), ("Inn", false)] {
+        let mut cooperative = lose_host_change();
+        cooperative.spread_updates();
+        cooperative.call(Resume::default());
+        cooperative.advance_time(8 * DAY_S);
+        cooperative.charge_car(0, 5, 2_000);
+        set_host(&cooperative, payee);
+        has_late_backup.then(|| cooperative.back_up_office());
+        cooperative.charge_car(0, 5, 1_000);
+        cooperative.spread_updates();
+        cooperative.restore_office("office", &["backup"]);
+        cooperative.spread_updates();
+        cooperative.call(Resume::default());
+        let expected_minor = if payee == "Dairy" { [330, 1_560] } else { [300, 1_590] };
+        assert_eq!(close_period(&cooperative), expected_minor, "payee={payee} has_late_backup={has_late_backup}");
+    }
+}
+
 #[test]
 fn lost_pair_of_host_changes_returns_whether_or_not_it_is_repeated() {
     for payees in [&[][..], &["Inn"], &["Inn", "Dairy"]] {
@@ -912,7 +937,7 @@ fn reassignment_moves_no_earnings_of_a_period_whose_close_is_lost() {
 }
 
 /// Like [`lose_host_change`], with a record that has no events, as those of release 0.4.0. Returns Inn's first entry too.
-fn lose_legacy_host_change() -> (Cooperative, u32) {
+pub fn lose_legacy_host_change() -> (Cooperative, u32) {
     let mut cooperative = create_cooperative();
     cooperative.charge_car(0, 5, 10_000);
     cooperative.spread_updates();

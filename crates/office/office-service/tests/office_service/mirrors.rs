@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use age::scrypt;
-use cowbridge_office_service::OfficeDirectory;
 use cowbridge_office_service::RetirementCause;
 use cowbridge_office_service::accounts::Block;
 use cowbridge_office_service::backup::{BackUp, SetMirror};
@@ -46,10 +45,7 @@ pub fn restore_into(cooperative: &mut Cooperative, name: &str, sources: &[&str])
     let (passphrase, sources) =
         (Some(cooperative.call(GetPassphrase)), sources.iter().map(|name| cooperative.get_path(name)).collect());
     cooperative.service = None;
-    restore_office(
-        &OfficeDirectory { path: cooperative.get_path(name) },
-        &Restore { sources, passphrase, ..Restore::default() },
-    )
+    restore_office(&cooperative.get_named_directory(name), &Restore { sources, passphrase, ..Restore::default() })
 }
 
 /// Restores a lost office from a mirror that lacks the ledger, as a damaged one or one of release 0.4.0 does.
@@ -703,7 +699,7 @@ fn restore_leaves_out_an_unusable_source_only_for_one_that_is_as_new() {
         cooperative.service = None;
         fs::write(cooperative.get_path(damaged_file), "damaged").unwrap();
         let sources = sources.map(|name| cooperative.get_path(name)).into();
-        let directory = OfficeDirectory { path: cooperative.get_path("new") };
+        let directory = cooperative.get_named_directory("new");
         let damaged_source = cooperative.get_path(damaged_file.split('/').next().unwrap());
         match restore_office(&directory, &Restore { sources, passphrase, ..Restore::default() }) {
             Ok(report) => {
@@ -723,7 +719,7 @@ fn restore_leaves_out_an_unusable_source_only_for_one_that_is_as_new() {
 fn restore_refuses_a_mirror_that_an_office_has_attached() {
     let cooperative = create_cooperative();
     let (passphrase, sources) = (Some(cooperative.call(GetPassphrase)), vec![cooperative.get_path("mirror")]);
-    let directory = OfficeDirectory { path: cooperative.get_path("new") };
+    let directory = cooperative.get_named_directory("new");
     let error = restore_office(&directory, &Restore { sources, passphrase, ..Restore::default() }).unwrap_err();
     assert!(error.to_string().contains("in use by a running office"), "{error}");
 }

@@ -1,6 +1,5 @@
 //! Which price applies, and what a statement shows of it.
 
-use cowbridge_office_service::OfficeDirectory;
 use cowbridge_office_service::founding::{Founding, found_office};
 use cowbridge_office_service::money::{ChargeBack, ClosePeriod};
 use cowbridge_office_service::prices::SetPrice;
@@ -8,7 +7,7 @@ use cowbridge_protocol::ChargerId;
 use cowbridge_runtime::{FileFormat, RosterFile};
 use cowbridge_treasury::Account::{Chargebacks, PrepaidCredit};
 
-use crate::cooperative::{Cooperative, build_price};
+use crate::cooperative::{Cooperative, build_price, create_office_directory, read_seed};
 
 #[test]
 fn replaced_first_price_values_no_earlier_payment() {
@@ -57,7 +56,7 @@ fn late_close_sets_the_price_of_the_delivered_energy_from_its_period_on() {
 #[test]
 fn ledger_minutes_start_at_whole_minutes() {
     let root = tempfile::tempdir().unwrap();
-    let (directory, roster) = (OfficeDirectory { path: root.path().join("office") }, root.path().join("roster.csv"));
+    let (directory, roster) = (create_office_directory(root.path(), read_seed()), root.path().join("roster.csv"));
     std::fs::write(&roster, "charger_id,valley\nC0,V\nC1,V\nC2,V\nC3,V\n").unwrap();
     found_office(&directory, Founding { roster, ..Founding::default() }, 1_798_761_650).unwrap();
     let network = RosterFile::read(&directory.get_roster_path()).unwrap().build_directory().unwrap();

@@ -279,3 +279,20 @@ fn restore_on_a_former_machine_within_an_hour_credits_no_payment_twice() {
     assert_eq!(control, 10_000, "control");
     assert_eq!(granted_wh, 10_000, "the payment is not credited again");
 }
+
+#[test]
+fn seed_determines_the_keys_and_the_epoch_after_a_restore() {
+    let [first, repetition, other] = [1, 1, 2].map(|seed| {
+        let mut cooperative = Cooperative::found_with_seed(seed, 1, crate::cooperative::CHARGER_COUNT, "");
+        cooperative.back_up_office();
+        cooperative.restore_on_new_machine();
+        cooperative.spread_updates();
+        cooperative.call(Resume::default());
+        cooperative.try_collect(0, ChargerId(0)).unwrap();
+        cooperative.try_top_up(0, &[(ChargerId(0), 10_000)], "A").unwrap();
+        let entry_hash = cooperative.plug_in(0, 0, 1_000).unwrap().entry_hash;
+        (entry_hash, cooperative.chargers[0].get_node().get_replica().get_held_records().clone())
+    });
+    assert_eq!(first, repetition);
+    assert!(first.0 != other.0 && first.1 != other.1);
+}

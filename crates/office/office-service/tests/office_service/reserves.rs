@@ -162,7 +162,7 @@ fn two_copies_of_the_office_grant_one_request_once() {
     assert_eq!(send_request(&mut cooperative, &request).unwrap().parts_wh, [(PASS, 40_000)]);
     // A wallet that brings the other copy's grant stops this one.
     let request = clone.sign_reserve_request(Vec::new(), request.value.plan);
-    assert!(cooperative.try_call(GrantReserve { request }).is_err());
+    cooperative.assert_refusal(GrantReserve { request }, "another copy of the office signed");
     let service = cooperative.service.as_ref().unwrap();
     service.find_wallet_update(&clone.build_request(Vec::new())).unwrap();
     cooperative.spread_updates();

@@ -386,7 +386,10 @@ fn refuses_an_implausible_tariff() {
     ] {
         cooperative.assert_refusal(tariff, expected_text);
     }
-    assert!(["22:00", "25:00-06:00", "22:60-06:00"].iter().all(|it| parse_window(it, build_prices(30, 20)).is_err()));
+    for text in ["22:00", "25:00-06:00", "22:60-06:00"] {
+        let error = parse_window(text, build_prices(30, 20)).unwrap_err();
+        assert_eq!(error.to_string(), format!("{text:?} are not times such as 22:00-06:00"));
+    }
     cooperative.assert_refusal(build_assignment("quick", &["C0"], 0), "no tariff is named \"quick\"");
     let tariff = cooperative.call(ListNamedTariffs).tariffs.remove(0);
     assert_eq!(tariff.format_prices(&tariff.versions[0]), "0.60 CHF per kWh, 22:00-06:00 0.30 CHF");
