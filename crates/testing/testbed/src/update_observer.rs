@@ -18,6 +18,8 @@ pub(crate) struct UpdateObserver {
     records: RecordSet,
     /// The last successor log of the charger whose first entry has been final.
     final_successor: Option<ChargerId>,
+    /// The signing time of the assignment that decided the charger's tariff at the previous call.
+    assignment_time: Option<i64>,
     /// The kinds that are already written, each with its publication time.
     release_rows: BTreeSet<(UpdateKind, u64)>,
 }
@@ -47,6 +49,14 @@ impl UpdateObserver {
             && self.final_successor.replace(log) != Some(log)
         {
             push_row(UpdateKind::SuccessorFinal, None, log.0.into());
+        }
+        let tariffs = replica.get_directory().get_charger_tariffs(replica.get_own_log().unwrap_or(observer));
+        // The tariff's definition precedes its assignment.
+        if tariffs.find_tariff(0, time).is_some()
+            && let Some(&(_, signing_time)) = tariffs.list_deciding_records(0, time).get(1)
+            && self.assignment_time.replace(signing_time) != Some(signing_time)
+        {
+            push_row(UpdateKind::TariffAssigned, None, signing_time as u64);
         }
         let incoming = replica.list_notices().filter(|&(source, notice)| {
             matches!(notice.kind, NoticeKind::IncomingTransfer { .. })

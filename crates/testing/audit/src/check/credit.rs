@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use cowbridge_ids::ChargerId;
 
 use super::Findings;
-use super::tariffs::{PriceBounds, check_prices};
+use super::tariffs::{PriceBounds, PriceFloors, check_prices};
 use crate::record::{ADVANCE_OPERATION, Balance, GrantKind, LedgerRow, PAYMENT_OPERATION, REPAYMENT_OPERATION};
 use crate::run::{Run, sum_debits};
 
@@ -61,12 +61,13 @@ fn check_deliveries(run: &Run, findings: &mut Findings) {
     topups.sort_by_key(|grant| grant.time);
     let mut topups = topups.into_iter().peekable();
     let mut remaining_wh = vec![0; run.caps_wh.len()];
-    let bounds = PriceBounds::new(run.scenario);
+    let mut floors = PriceFloors::new(run);
     let mut delivered_by_payment: HashMap<(ChargerId, u64, u32), i64> = HashMap::new();
     for plug_in in &run.record.plug_ins {
         while let Some(grant) = topups.next_if(|grant| grant.time <= plug_in.time) {
             remaining_wh[grant.driver as usize] += grant.amount_wh as i64;
         }
+        let debit_wh = floors.compute_min_debit_wh(plug_in);
         if plug_in.delivered_wh == 0 || !run.is_survivor[plug_in.charger] {
             continue;
         }
@@ -75,7 +76,6 @@ fn check_deliveries(run: &Run, findings: &mut Findings) {
         let advances =
             entry.iter().filter(|row| row.operation == ADVANCE_OPERATION && row.driver == Some(plug_in.driver));
         let advanced_wh: i64 = advances.map(|row| row.get_debt_change_wh()).sum();
-        let debit_wh = bounds.compute_min_debit_wh(plug_in.charger, plug_in.delivered_wh, plug_in.time);
         *remaining_wh -= (debit_wh - advanced_wh).max(0);
         findings.require(*remaining_wh >= 0, || {
             format!("{} delivers {} Wh more than was granted so far", run.describe_plug_in(plug_in), -*remaining_wh)

@@ -225,7 +225,8 @@ pub struct Update {
     pub kind: UpdateKind,
     /// The other end of a transfer.
     pub peer: Option<ChargerId>,
-    /// A transfer's sequence number in its source's log, a revocation's record number, or a release's publication time.
+    /// A transfer's sequence number in its source's log, a revocation's record number, a release's publication time,
+    /// or an assignment's signing time.
     pub number: u64,
 }
 
@@ -242,16 +243,19 @@ pub enum UpdateKind {
     ReleaseComplete,
     /// The first entry of the successor log of `observer` is final there.
     SuccessorFinal,
+    /// `observer` sells under another assignment of a tariff.
+    TariffAssigned,
 }
 
 impl UpdateKind {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::TransferSent,
         Self::TransferReceived,
         Self::Revocation,
         Self::ReleaseAnnounced,
         Self::ReleaseComplete,
         Self::SuccessorFinal,
+        Self::TariffAssigned,
     ];
 
     /// Returns the value of the `kind` column.
@@ -263,6 +267,7 @@ impl UpdateKind {
             Self::ReleaseAnnounced => "release_announced",
             Self::ReleaseComplete => "release_complete",
             Self::SuccessorFinal => "successor_final",
+            Self::TariffAssigned => "tariff_assigned",
         }
     }
 }

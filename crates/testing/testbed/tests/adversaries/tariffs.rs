@@ -1,6 +1,6 @@
 //! The swarm under tariffs that change, with cloned wallets, clocks that are half a day off, and office restores.
 
-use cowbridge_audit::{Outcome, check_record};
+use cowbridge_audit::{Outcome, PlugIn, check_record};
 use cowbridge_scenario::{ChargerTariff, DAY_S, Fault, FaultKind};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -75,4 +75,28 @@ fn check_finds_a_receipt_above_its_tariff() {
         }
     }
     assert!(check_record(&replay.scenario, &record).list_failed_checks().contains(&"debits_authorized"));
+}
+
+#[test]
+fn check_finds_a_sale_at_an_earlier_or_another_hours_price() {
+    let mut replay = Replay { twin_charger: None, ..draw_replay(4) };
+    let (scenario, change_time) = (&mut replay.scenario, DAY_S / 2);
+    scenario.faults.clear();
+    for (time, price_percent, night_price_percent) in [(0, 120, 120), (change_time, 200, 160)] {
+        let build_tariff = |charger| ChargerTariff { time, charger, price_percent, night_price_percent };
+        scenario.tariffs.extend(scenario.list_chargers().map(build_tariff).collect::<Vec<_>>());
+    }
+    let last_tariff = *scenario.tariffs.last().unwrap();
+    let record = simulate_without_wall_times(&replay, 2);
+    let list_failed_checks = |record: &_| check_record(&replay.scenario, record).list_failed_checks();
+    assert!(!list_failed_checks(&record).contains(&"spending_within_cap"));
+
+    let is_day_sale = |row: &PlugIn| row.delivered_wh > 0 && last_tariff.get_price_percent(row.time) == 200;
+    let index = record.plug_ins.iter().rposition(is_day_sale).unwrap();
+    for charged_percent in [100, 120, 160] {
+        let mut record = record.clone();
+        let plug_in = &mut record.plug_ins[index];
+        plug_in.delivered_wh = plug_in.get_receipt().unwrap().paid_wh * 100 / charged_percent;
+        assert!(list_failed_checks(&record).contains(&"spending_within_cap"), "charged_percent={charged_percent}");
+    }
 }
