@@ -44,6 +44,20 @@
 
 **Cost.** One more optional file in the record.
 
+### A cluster's record had gaps in tampered logs
+
+**Found by** the stopped run at [ten times the size](../runs/ten-times-the-size.md).
+
+**How it showed.** `gapless_sequences` and `spending_within_cap` failed on a correct ledger.
+
+**Cause.** A host reported only the entries that became final after the middle of the drain. It assumed that the first charger had all earlier ones, which is false after a stop, and whenever that charger is behind.
+
+**Fix.** Each host reports every entry of a tampered log that one of its chargers has applied, once. The merge drops those that `ledger.csv` has.
+
+**Cost.** One copy of those entries per host. It has not been measured at full size.
+
+**Test.** `leaves_no_gap_in_a_tampered_log_in_which_the_first_charger_is_behind`.
+
 ## Enrolments in simulations and replays
 
 ### Three failures of the lifecycle swarm

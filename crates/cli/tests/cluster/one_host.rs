@@ -48,6 +48,26 @@ fn gives_the_record_of_the_simulator_with_online_contacts() {
 
 #[test]
 fn gives_the_late_ledger_of_the_simulator() {
+    assert_late_ledgers_are_equal(
+        |scenario| scenario.get_end_time() - DAY_S,
+        |fixture, command| _ = fixture.run_command(command),
+    );
+}
+
+/// As after `cluster stop`, it lacks entries that were final elsewhere before the middle of the drain.
+#[test]
+fn leaves_no_gap_in_a_tampered_log_in_which_the_first_charger_is_behind() {
+    let fixture = assert_late_ledgers_are_equal(
+        |scenario| scenario.get_last_sale_time() / 2,
+        |fixture, command| _ = fixture.run_failing_command(command),
+    );
+    let report = fixture.read_json("cluster/report.json");
+    let checks = report["verdicts"]["checks"].as_array().unwrap().iter().filter(|check| check["status"] == "failed");
+    assert_eq!(Vec::from_iter(checks.map(|check| &check["name"])), ["receipts_durable", "equal_ledgers"]);
+}
+
+/// The first charger has no contacts from the time that `get_isolation_time` returns.
+fn assert_late_ledgers_are_equal(get_isolation_time: fn(&Scenario) -> i64, run_command: fn(&Fixture, &str)) -> Fixture {
     let fault_kinds = vec![FaultKind::SlowRelease];
     let fixture = Fixture::with_scenario(&GeneratorOptions {
         charger_count: 12,
@@ -57,15 +77,15 @@ fn gives_the_late_ledger_of_the_simulator() {
     });
     let mut scenario = Scenario::load(&fixture.get_path("scenario")).unwrap();
     scenario.faults.iter_mut().for_each(|fault| fault.until = None);
-    // The first charger misses the entries of the last day.
-    let last_day = scenario.get_end_time() - DAY_S;
-    scenario.contacts.retain(|contact| contact.charger != ChargerId(0) || contact.time < last_day);
+    let isolation_time = get_isolation_time(&scenario);
+    scenario.contacts.retain(|contact| contact.charger != ChargerId(0) || contact.time < isolation_time);
     scenario.write(&fixture.get_path("scenario")).unwrap();
-    fixture.run_command("sim scenario --output-directory sim");
-    fixture.run_command("cluster scenario --output-directory cluster --max-overlap 0");
+    run_command(&fixture, "sim scenario --output-directory sim");
+    run_command(&fixture, "cluster scenario --output-directory cluster --max-overlap 0");
     let late_ledger = fixture.read_file("cluster/late_ledger.csv");
     assert_eq!(late_ledger, fixture.read_file("sim/late_ledger.csv"));
     assert!(late_ledger.lines().count() > 1, "{late_ledger}");
+    fixture
 }
 
 /// A crash is left out: the simulator cuts the power at a write, and the cluster kills between two messages.

@@ -66,11 +66,6 @@ pub struct Observation {
 }
 
 impl Observation {
-    /// Lists tampered logs, each with a length that was final by the middle of the drain.
-    pub fn list_due_lengths(&self) -> impl Iterator<Item = (ChargerId, u32)> {
-        self.due_entries.iter().map(|(&log, row)| (log, row.sequence as u32 + 1))
-    }
-
     pub fn add_to_record(self, record: &mut audit::RunRecord) {
         record.finality.extend(self.finality);
         record.applied.extend(self.applied);
@@ -215,18 +210,25 @@ pub struct ReplicaReport {
 }
 
 impl ReplicaReport {
-    /// `get_common_length` returns a length up to which the first charger must have applied a tampered log.
+    /// `claim_entry` gets each applied entry of a tampered log that the charger can read back, and returns whether this
+    /// report must list it.
     pub fn new(
         observer: ChargerId,
         replica: &Replica,
         scope: &ObservationScope,
-        get_common_length: impl Fn(ChargerId) -> u32,
+        claim_entry: impl Fn(ChargerId, u32) -> bool,
     ) -> Self {
         let (tampered_logs, mut late_rows) = (scope.list_tampered_logs(replica), Vec::new());
-        for &log in tampered_logs.iter().filter(|&&log| replica.get_processed_length(log) > get_common_length(log)) {
+        for &log in tampered_logs.iter().filter(|&&log| replica.get_processed_length(log) > 0) {
+            let mut state = replica.find_replay_start(log);
+            let sequences = state.get_length()..replica.get_processed_length(log);
+            let sequences = BTreeSet::from_iter(sequences.filter(|&sequence| claim_entry(log, sequence)));
+            if sequences.is_empty() {
+                continue;
+            }
             // If the archive is damaged, `check` reports the missing rows.
-            replica.replay_final_entries(&mut replica.find_replay_start(log), |entry| {
-                if entry.sequence >= get_common_length(log) {
+            replica.replay_final_entries(&mut state, |entry| {
+                if sequences.contains(&entry.sequence) {
                     late_rows.extend(list_ledger_rows(&entry, |driver| Some(driver.0)));
                 }
             });
@@ -307,9 +309,10 @@ impl ReplicaReport {
         ledger_ends: &[LogEnd],
         driver_indexes: &BTreeMap<DriverId, u32>,
     ) {
-        let mut recorded_lengths = Vec::from_iter(ledger_ends.iter().map(|end| u64::from(end.final_length)));
+        let is_late = |log: ChargerId, sequence: u64| sequence >= ledger_ends[log].final_length.into();
+        let mut late_entries = BTreeSet::new();
         let late_logs: BTreeSet<_> = (record.finality.iter().chain(&record.tampered_finality))
-            .filter(|row| row.sequence >= recorded_lengths[row.charger])
+            .filter(|row| is_late(row.charger, row.sequence))
             .map(|row| row.charger)
             .collect();
         for report in reports {
@@ -325,9 +328,8 @@ impl ReplicaReport {
                 }
             }
             for entry in report.late_rows.chunk_by(|a, b| (a.charger, a.sequence) == (b.charger, b.sequence)) {
-                let recorded_length = &mut recorded_lengths[entry[0].charger];
-                if entry[0].sequence >= *recorded_length {
-                    *recorded_length = entry[0].sequence + 1;
+                let (log, sequence) = (entry[0].charger, entry[0].sequence);
+                if is_late(log, sequence) && late_entries.insert((log, sequence)) {
                     record.late_ledger.extend(entry.iter().map(|row| audit::LedgerRow {
                         driver: row.driver.and_then(|number| driver_indexes.get(&DriverId(number)).copied()),
                         ..row.clone()

@@ -405,8 +405,8 @@ impl Simulation<'_> {
         };
         record.abandoned_logs = read_abandoned_logs(first_node, &clerk.driver_indexes, &mut record.ledger);
         let reports = survivors.iter().filter_map(|&charger| {
-            let get_common_length = |log| first_replica.get_processed_length(log);
-            Some(ReplicaReport::new(charger, get_replica(charger)?, &self.observation_scope, get_common_length))
+            let is_late = |log, sequence| sequence >= first_replica.get_processed_length(log);
+            Some(ReplicaReport::new(charger, get_replica(charger)?, &self.observation_scope, is_late))
         });
         let (reports, ledger_ends) = (Vec::from_iter(reports), list_log_ends(first_replica));
         sites.iter_mut().for_each(|site| site.observer.take_observation().add_to_record(&mut record));

@@ -1,7 +1,7 @@
 //! A host's parties: how they are installed or reopened, what each event does to them, and how they are read at the
 //! end.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
@@ -393,20 +393,6 @@ impl<'a> Parties<'a> {
         self.journal.append(&Entry::Metrics(std::mem::take(&mut self.metrics.lock())));
     }
 
-    /// Returns, by tampered log, the most that was final at a charger of this host by the middle of the drain.
-    fn read_due_lengths(&self) -> anyhow::Result<BTreeMap<ChargerId, u32>> {
-        self.journal.sync()?;
-        let mut due_lengths = BTreeMap::new();
-        for entry in read_entries(&self.options.data_directory, self.options.host_index)? {
-            let Entry::Observed(observation) = entry else { continue };
-            for (log, length) in observation.list_due_lengths() {
-                let due_length = due_lengths.entry(log).or_insert(0);
-                *due_length = length.max(*due_length);
-            }
-        }
-        Ok(due_lengths)
-    }
-
     /// Kills every charger, reads its final ledger from its own disks, and ends the journal.
     pub fn finish(&self, stop_time: Option<i64>) -> anyhow::Result<()> {
         let mut state = FinalState { unix_time_ms: get_unix_time_ms(), ..FinalState::default() };
@@ -414,8 +400,9 @@ impl<'a> Parties<'a> {
         self.metrics.lock().add("cpu_us.hosts", usage.cpu_us);
         self.machines.par_iter().for_each(|(_, machine)| machine.lock().kill_process());
         let (survivors, samples) = (self.scenario.list_surviving_honest_chargers(), self.samples.list_samples());
-        let (end_time, due_lengths) = (stop_time.unwrap_or(self.outline.end_time), self.read_due_lengths()?);
-        let get_due_length = |log| due_lengths.get(&log).copied().unwrap_or(0);
+        // A host cannot tell how far the first charger has come, so it reports each entry of a tampered log, once.
+        let (end_time, reported_entries) = (stop_time.unwrap_or(self.outline.end_time), Mutex::new(HashSet::new()));
+        let claim_entry = |log, sequence| reported_entries.lock().insert((log, sequence));
         let survivors = self.machines.par_iter().filter(|(charger, _)| survivors.contains(charger));
         let read_replica = |(&charger, machine): (&ChargerId, &Mutex<Machine>)| {
             let options = &machine.lock().options;
@@ -423,12 +410,7 @@ impl<'a> Parties<'a> {
             // A power loss may have taken the observations after the charger's last contact.
             let observation = options.observe(&mut Observer::default(), firmware.get_node(), &samples, end_time);
             self.supervisor.recorder.record_observation(observation);
-            Ok(ReplicaReport::new(
-                charger,
-                firmware.get_node().get_replica(),
-                &options.observation_scope,
-                get_due_length,
-            ))
+            Ok(ReplicaReport::new(charger, firmware.get_node().get_replica(), &options.observation_scope, claim_entry))
         };
         state.replicas = Some(Packed::new(&survivors.map(read_replica).collect::<anyhow::Result<_>>()?)?);
         if self.collector.is_some() {
