@@ -494,3 +494,13 @@ A rising register is stopped at the payment, whatever the status. With a frozen 
 **Cost.** None.
 
 **Tests.** `station_that_keeps_reconnecting_releases_its_connector`, `heartbeats_keep_a_paused_session_open` and `socket_of_a_replaced_station_hides_no_fault`.
+
+## The simulated station
+
+### It rejected a reset and an unlock
+
+**Cause.** It rejected every call that it did not know.
+
+**Fix.** Both stop the affected transactions. After a reset the station reconnects and boots, with the same registers.
+
+**Test.** `sells_again_after_an_unlock_and_after_a_reset`.

@@ -53,6 +53,8 @@ struct Firmware {
     calls: VecDeque<Call>,
     is_call_pending: bool,
     call_count: u64,
+    /// The station reboots once its `calls` have been answered.
+    is_reset_due: bool,
 }
 
 struct Call {
@@ -87,11 +89,20 @@ impl SimulatedStation {
         }
     }
 
-    /// Connects, boots and serves remote starts and stops until the connection ends. Another call is a reboot.
+    /// Connects, boots and serves remote commands until the connection ends. A reset reconnects, and keeps the registers.
     pub fn run(&self) -> Result<Infallible, SimulationError> {
-        let mut socket = self.open_socket()?;
-        let mut firmware = Firmware::new(self.connector_count, self.power_w);
+        let mut connectors =
+            vec![Connector { register_wh: INITIAL_REGISTER_WH, transaction: None }; self.connector_count];
         loop {
+            let mut firmware = Firmware::new(connectors, self.power_w);
+            self.serve_until_reset(&mut firmware)?;
+            connectors = firmware.connectors;
+        }
+    }
+
+    fn serve_until_reset(&self, firmware: &mut Firmware) -> Result<(), SimulationError> {
+        let mut socket = self.open_socket()?;
+        while !firmware.is_reset_due || !firmware.calls.is_empty() {
             firmware.queue_samples(Instant::now());
             if let Some(frame) = firmware.poll_call() {
                 socket.send(Message::text(frame))?;
@@ -108,6 +119,7 @@ impl SimulatedStation {
                 Err(error) => return Err(error.into()),
             }
         }
+        Ok(())
     }
 
     fn open_socket(&self) -> Result<WebSocket<TcpStream>, SimulationError> {
@@ -126,18 +138,19 @@ impl SimulatedStation {
 }
 
 impl Firmware {
-    fn new(connector_count: usize, power_w: u32) -> Self {
+    fn new(connectors: Vec<Connector>, power_w: u32) -> Self {
         let payload = json!({"chargePointVendor": "cowbridge", "chargePointModel": "Simulated"});
         let mut firmware = Self {
             power_w,
             sample_interval: Duration::from_secs(10),
             meter: None,
-            connectors: vec![Connector { register_wh: INITIAL_REGISTER_WH, transaction: None }; connector_count],
+            connectors,
             calls: [Call { action: "BootNotification", payload }].into(),
             is_call_pending: false,
             call_count: 0,
+            is_reset_due: false,
         };
-        (0..connector_count).for_each(|index| firmware.queue_status(index));
+        (0..firmware.connectors.len()).for_each(|index| firmware.queue_status(index));
         firmware
     }
 
@@ -152,7 +165,12 @@ impl Firmware {
     fn handle_frame(&mut self, text: &str, now: Instant) -> Option<String> {
         match Frame::parse(text).ok()? {
             Frame::Call { id, action, payload } => {
-                let status = self.execute_call(&action, &payload, now).map_or("Rejected", |()| "Accepted");
+                let status = match (&*action, self.execute_call(&action, &payload, now)) {
+                    ("UnlockConnector", Some(())) => "Unlocked",
+                    ("UnlockConnector", None) => "NotSupported",
+                    (_, Some(())) => "Accepted",
+                    (_, None) => "Rejected",
+                };
                 Some(encode_result(&id, &json!({"status": status})))
             }
             Frame::Response { payload, .. } => {
@@ -179,10 +197,16 @@ impl Firmware {
             }
             "ChangeConfiguration" | "SetChargingProfile" => {}
             "TriggerMessage" => self.queue_status(self.find_connector(payload)?),
-            "RemoteStartTransaction" => {
+            "RemoteStartTransaction" if !self.is_reset_due => {
                 self.start_transaction(self.find_connector(payload)?, &payload["idTag"], now)?
             }
             "RemoteStopTransaction" => self.stop_transaction(&payload["transactionId"], "Remote", now)?,
+            "UnlockConnector" => self.stop_connector(self.find_connector(payload)?, "UnlockCommand", now),
+            "Reset" => {
+                let reason = if payload["type"] == "Hard" { "HardReset" } else { "SoftReset" };
+                (0..self.connectors.len()).for_each(|index| self.stop_connector(index, reason, now));
+                self.is_reset_due = true;
+            }
             _ => return None,
         }
         Some(())
@@ -200,6 +224,14 @@ impl Firmware {
         self.calls.push_back(Call { action: "StartTransaction", payload: add_timestamp(payload) });
         self.queue_status(index);
         Some(())
+    }
+
+    /// Stops the transaction of connector `index`, if it has one, and reports its status.
+    fn stop_connector(&mut self, index: usize, reason: &str, now: Instant) {
+        match self.connectors[index].transaction.as_ref().map(|transaction| transaction.id.clone()) {
+            Some(id) => _ = self.stop_transaction(&id, reason, now),
+            None => self.queue_status(index),
+        }
     }
 
     fn stop_transaction(&mut self, id: &Value, reason: &str, now: Instant) -> Option<()> {

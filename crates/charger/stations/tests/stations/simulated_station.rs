@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use cowbridge_stations::{OpenSession, Server, SessionLedger, SessionPhase, SessionProgress, SimulatedStation};
+use cowbridge_stations::{
+    MaintenanceHandle, MaintenanceRequest, OpenSession, Server, SessionLedger, SessionPhase, SessionProgress,
+    SimulatedStation, StatusHandle,
+};
 use cowbridge_storage::MemoryDisk;
 use parking_lot::Mutex;
 
@@ -61,8 +64,8 @@ fn wait_until(is_met: impl Fn() -> bool) {
     }
 }
 
-#[test]
-fn sessions_end_at_the_payment_or_on_request() {
+/// Returns once both connectors are available.
+fn start_station() -> (StatusHandle, MaintenanceHandle, MemoryLedger) {
     let server = Server::bind(toml::from_str(CONFIG).unwrap(), Box::new(MemoryDisk::default())).unwrap();
     let (handle, ledger) = (server.get_status_handle(), MemoryLedger::default());
     let station = SimulatedStation {
@@ -72,13 +75,34 @@ fn sessions_end_at_the_payment_or_on_request() {
         connector_count: 2,
         power_w: 36_000,
     };
-    let server_ledger = ledger.clone();
+    let (server_ledger, maintenance) = (ledger.clone(), server.get_maintenance_handle());
     thread::spawn(move || server.run(&server_ledger));
     let Err(error) = SimulatedStation { password: "mistyped".into(), ..station.clone() }.run();
     assert!(error.to_string().contains("401"), "{error}");
     thread::spawn(move || station.run());
     wait_until(|| handle.is_connector_available(1) && handle.is_connector_available(2));
+    (handle, maintenance, ledger)
+}
 
+#[test]
+fn sells_again_after_an_unlock_and_after_a_reset() {
+    let (handle, maintenance, ledger) = start_station();
+    let build_reset = |is_hard| MaintenanceRequest::ResetStation { station_id: "north gate".into(), is_hard };
+    let requests = [MaintenanceRequest::UnlockConnector { connector: 1 }, build_reset(false), build_reset(true)];
+    for (sequence, request) in (1..).zip(requests) {
+        let session = OpenSession { sequence, connector: 1, paid_wh: 20_000, start_time: 0, is_stop_requested: false };
+        ledger.sessions.lock().push(session);
+        wait_until(|| ledger.get_progress(sequence).is_some_and(|progress| progress.delivered_wh > 0));
+        assert_eq!(maintenance.run_request(request), Ok(()));
+        wait_until(|| ledger.list_open_sessions().is_empty() && handle.is_connector_available(1));
+    }
+    let status = handle.get_status();
+    assert_eq!((status.unattributed_wh, status.excess_wh), (0, 0));
+}
+
+#[test]
+fn sessions_end_at_the_payment_or_on_request() {
+    let (handle, _, ledger) = start_station();
     ledger.sessions.lock().extend([
         OpenSession { sequence: 1, connector: 1, paid_wh: 20_000, start_time: 0, is_stop_requested: false },
         OpenSession { sequence: 2, connector: 2, paid_wh: 80, start_time: 0, is_stop_requested: false },
