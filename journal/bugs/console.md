@@ -60,6 +60,14 @@ effects. A merge of several IDs skips one that an earlier merge has settled, whi
 
 **Tests.** `test_session_of_a_disabled_account_stays_ended_once_it_is_enabled`.
 
+### A restored office named a password file that did not exist
+
+**Cause.** Backups have the accounts, and not `console-password`. `office serve` always printed its path.
+
+**Fix.** Without the file, `password_file` is `null`, and the text refers to `office staff`.
+
+**Test.** `test_server_of_a_restored_office_names_no_missing_password_file`.
+
 ## Previews that differed from their commands
 
 ### The preview of allowances accepted what the confirmation refused

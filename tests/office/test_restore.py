@@ -6,7 +6,7 @@ import pytest
 from bank_files import COOPERATIVE_IBAN, PAYER_IBAN, format_details, format_element, format_entry
 from bank_office import import_entries
 from console_page import confirm_preview, follow_links, log_in, submit_form
-from cooperative import Cooperative
+from cooperative import ANY_PORT, Cooperative
 from playwright.sync_api import Page, expect
 
 pytest_plugins = ["office_fixtures"]
@@ -143,3 +143,14 @@ def test_console_matches_a_grant_whose_payment_has_another_reference(
         confirm_preview(page, "Matched payments 1", "7.00 CHF")
     assert cooperative.run_office("unmatched-grants") == []
     assert cooperative.run_office("held-payments") == []
+
+
+def test_server_of_a_restored_office_names_no_missing_password_file(cooperative: Cooperative) -> None:
+    cooperative.start_office()
+    cooperative.run_office("backup", "backup")
+    passphrase_file = cooperative.write_file("passphrase", cooperative.run_office("passphrase")["passphrase"])
+    cooperative.stop_process("office")
+    shutil.rmtree(cooperative.directory / "office")
+    cooperative.run_office("restore", "backup", f"--passphrase-file={passphrase_file}")
+    cooperative.start_process("office", "office", "serve", f"--listen={ANY_PORT}", f"--console-listen={ANY_PORT}")
+    assert cooperative.wait_for_event("office", "password_file")["password_file"] is None

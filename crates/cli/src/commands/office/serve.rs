@@ -65,13 +65,19 @@ pub fn run_server(directory: &OfficeDirectory, arguments: Arguments, json: bool)
     let (address, url) = (phone_listener.local_addr()?, format!("http://{}/", console_listener.local_addr()?));
     let password_path = directory.path.join(PASSWORD_FILE);
     create_first_account(&service, &password_path)?;
+    // Backups have the accounts, but not this file.
+    let password_path = Some(password_path).filter(|path| path.exists());
     let member_server = directory.read_app_config()?.map(MemberServer::bind).transpose()?;
     let mut daemon = Daemon::bind(service, phone_listener)?;
     daemon.add_frontend(Box::new(move |service| Ok(serve_console(console_listener, service)?)));
     if json {
         println!("{}", json!({ "address": address, "console": url, "password_file": password_path }));
     } else {
-        println!("Phones: {address}\nConsole: {url} (the password is in {})", password_path.display());
+        let hint = match password_path {
+            Some(path) => format!("the first password is in {}", path.display()),
+            None => "`office staff` enables accounts and resets passwords".into(),
+        };
+        println!("Phones: {address}\nConsole: {url} ({hint})");
     }
     if let Some(listener) = arguments.metrics_listen.map(bind).transpose()? {
         tracing::info!(address = %listener.local_addr()?, "serving metrics");
