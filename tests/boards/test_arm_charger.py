@@ -144,7 +144,7 @@ def test_each_charger_of_a_mixed_fleet_tries_its_own_build(cooperative: Cooperat
         def is_on_trial(name: str = name) -> bool:
             output = (cooperative.directory / f"{name}.log").read_text()
             assert "self-test:" not in output
-            return '"state":"on trial"' in output
+            return '"state":"on trial' in output
 
         wait_until(is_on_trial, EMULATION_TIMEOUT_S)
         slots = [

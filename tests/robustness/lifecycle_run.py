@@ -151,7 +151,7 @@ class LifecycleRun(LoadRun):
 
     def is_on_trial(self) -> bool:
         status = self.deployment.record_status(SUCCESSOR_CHARGER)
-        return bool(status and status["update"] and status["update"]["state"] == "on trial")
+        return bool(status and status["update"] and status["update"]["state"].startswith("on trial"))
 
     def runs_release(self) -> bool:
         status = self.deployment.record_status(SUCCESSOR_CHARGER)

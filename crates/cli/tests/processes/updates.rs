@@ -4,7 +4,6 @@
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::net::UnixDatagram;
 use std::process::Command;
-use std::time::Duration;
 use std::{fs, thread};
 
 use cowbridge_release::testing::{create_keys, sign_file};
@@ -221,11 +220,10 @@ fn installation_waits_until_idle_and_survives_sigkill_at_every_step() {
     fs::remove_dir(pause).unwrap();
     fleet.cooperative.start_charger(FOLLOWER);
 
-    fleet.wait_for_state(FOLLOWER, "once the charger is idle");
+    fleet.wait_for_state(FOLLOWER, "once the charger is idle; a session is open");
     let connection = TcpStream::connect(&fleet.cooperative.processes[FOLLOWER].address).unwrap();
     fleet.stop_session(FOLLOWER);
-    // Several polls of the installer.
-    thread::sleep(Duration::from_secs(1));
+    fleet.wait_for_state(FOLLOWER, "a phone is connected");
     assert_eq!(fleet.cooperative.find_event(FOLLOWER, "starting a trial"), None);
     let binding_path = fleet.cooperative.get_path("e/secure/binding");
     let binding = fs::read(&binding_path).unwrap();
@@ -524,9 +522,11 @@ fn trial_that_starts_while_the_stations_are_offline_needs_a_sale() {
     fleet.publish_release(NEW_VERSION, NO_FAULT);
     fleet.visit_charger(FOLLOWER);
     fleet.wait_for_state(FOLLOWER, "on trial");
-    fleet.visit_charger(FOLLOWER);
-    // Several heartbeats, any of which could pass the trial.
-    thread::sleep(Duration::from_secs(1));
+    // The heartbeat that counts the second contact follows a complete one, and the next has the verdict on it.
+    for contact_count in 1..=3 {
+        fleet.visit_charger(FOLLOWER);
+        fleet.wait_for_state(FOLLOWER, &format!("on trial, with 0 sales in {contact_count} contacts"));
+    }
     fleet.withdraw_release();
     fleet.visit_charger(FOLLOWER);
     fleet.wait_for_status(FOLLOWER, "no update", |status| status["update"].is_null());

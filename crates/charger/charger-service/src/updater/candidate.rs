@@ -78,8 +78,11 @@ fn send_heartbeats(
             is_idle: can_restart(charger, wait_start.elapsed()),
         });
         let has_passed = link.send_request(&Request::Heartbeat(counts), &[])?.has_passed;
-        let state = if has_passed { "passed its trial, and restarts once the charger is idle" } else { "on trial" };
-        service.set_update_status(Some(UpdateStatus { version: version.to_string(), state: state.into() }));
+        let state = match has_passed {
+            true => "passed its trial, and restarts once the charger is idle".into(),
+            false => format!("on trial, with {} sales in {contact_count} contacts", counts.sale_count),
+        };
+        service.set_update_status(Some(UpdateStatus { version: version.to_string(), state }));
         if has_passed {
             service.access_charger(|charger| can_restart(charger, wait_start.elapsed()).then(|| process::exit(0)));
         } else if !counts.is_withdrawn {

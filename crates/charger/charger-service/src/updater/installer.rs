@@ -183,10 +183,14 @@ impl Installer {
         };
         // A trial fails if all connectors are in use during its first minutes.
         let wait_duration = if self.service.can_sell() { self_test_end.elapsed() } else { Duration::ZERO };
-        if self.service.access_charger(|charger| can_restart(charger, wait_duration)) {
+        let (is_idle, session_count) = self
+            .service
+            .access_charger(|charger| (can_restart(charger, wait_duration), charger.list_open_sessions().count()));
+        if is_idle {
             self.start_trial(installation, wait_duration)?;
         }
-        Ok("starts its trial once the charger is idle".into())
+        let cause = if session_count > 0 { "a session is open" } else { "a phone is connected" };
+        Ok(format!("starts its trial once the charger is idle; {cause}"))
     }
 
     /// Returns `None` after adding a refusal. The file is verified even if its build is stored, which then keeps its attempts.
