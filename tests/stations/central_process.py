@@ -55,6 +55,13 @@ class CentralProcess:
         self.start(report_timeout_s)
         station.connect()
 
+    def advance_clocks(self, station: Station, duration_s: int) -> None:
+        """Advance the clocks of the process and of `station`."""
+        station.clock_offset_s += duration_s
+        path = self.directory / "clock_offset_s.new"
+        path.write_text(str(station.clock_offset_s))
+        path.replace(self.directory / "clock_offset_s")
+
     def read_peak_memory_bytes(self) -> int:
         status = Path(f"/proc/{self.process.pid}/status").read_text()
         return int(status.partition("VmHWM:")[2].split()[0]) * 1024

@@ -14,7 +14,7 @@ import uuid
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from typing import Any, Literal, TypeVar, cast
 from urllib.parse import unquote
 
@@ -60,6 +60,7 @@ class Station:
         self.password = password
         self.connector_states = dict.fromkeys(range(1, connector_count + 1), "Available")
         self.fixed_timestamp: str | None = None
+        self.clock_offset_s = 0
         self.calls: list[Call] = []
         self.errors: list[Exception] = []
         self.connection: ClientConnection
@@ -203,7 +204,7 @@ class Station:
         return self.send_call("TransactionEvent", payload | (fields or {}))
 
     def get_timestamp(self) -> str:
-        return self.fixed_timestamp or datetime.now(UTC).isoformat()
+        return self.fixed_timestamp or (datetime.now(UTC) + timedelta(seconds=self.clock_offset_s)).isoformat()
 
     def _receive_frames(self, connection: ClientConnection, responses: queue.Queue[Any]) -> None:
         with suppress(ConnectionClosed):

@@ -1,4 +1,4 @@
-"""Link and message faults on a real process. A sleep is the time that the connector needs for the next reading."""
+"""Link and message faults on a real process."""
 
 import time
 from dataclasses import replace
@@ -15,7 +15,7 @@ def test_link_loss_never_bills_above_the_payment(central: CentralProcess, statio
     station.connection.close()
     central.wait_for_connector("offline", is_available=False)
     assert central.find_close() is None
-    time.sleep(5)
+    central.advance_clocks(station, 5)
     station.connect()
     station.send_reading(transaction, 8000)
     wait_until(lambda: station.has_remote_stop(transaction))
@@ -140,7 +140,7 @@ def test_new_connection_replaces_the_old(central: CentralProcess, station: Stati
     if sends_boot:
         station.send_boot()
     wait_until(lambda: old_connection.state is State.CLOSED)
-    time.sleep(3)
+    central.advance_clocks(station, 3)
     station.send_reading(transaction, 5950)
     wait_until(lambda: station.has_remote_stop(transaction))
     station.send_stop(transaction, 5990)

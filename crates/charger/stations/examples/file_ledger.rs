@@ -1,14 +1,15 @@
 //! Runs the central system on a ledger made of files, to test a station without a charger.
 //!
 //! Usage: `file_ledger DIRECTORY`. It reads `ocpp.toml` and prints the listening address. A file
-//! `payments/SEQUENCE.json` is a sale, `closes/SEQUENCE.json` is its close, and `status.json` is the status.
+//! `payments/SEQUENCE.json` is a sale, `closes/SEQUENCE.json` is its close, and `status.json` is the status. The
+//! clock runs ahead by the seconds in the optional file `clock_offset_s`.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{env, fs, io, thread};
 
 use anyhow::Context;
-use cowbridge_stations::{Close, OpenSession, Server, SessionLedger};
+use cowbridge_stations::{Close, OpenSession, Server, SessionLedger, Time};
 use cowbridge_storage::{Disk, FileDisk};
 use parking_lot::Mutex;
 
@@ -68,5 +69,10 @@ fn main() -> anyhow::Result<()> {
         }
     });
     println!("{}", server.get_local_address()?);
-    match server.run(&ledger)? {}
+    let add_offset = |Time { unix_s, monotonic_s }| {
+        let text = fs::read_to_string(directory.join("clock_offset_s"));
+        let offset_s: u32 = text.map_or(0, |text| text.trim().parse().expect("clock_offset_s is a number"));
+        Time { unix_s: unix_s + i64::from(offset_s), monotonic_s: monotonic_s + u64::from(offset_s) }
+    };
+    match server.run_with_clock(&ledger, add_offset)? {}
 }

@@ -104,7 +104,16 @@ impl Server {
     }
 
     /// Serves stations until the state cannot be saved. Every connector is then offline and the process should exit.
-    pub fn run(mut self, ledger: &impl SessionLedger) -> Result<Infallible, ServerError> {
+    pub fn run(self, ledger: &impl SessionLedger) -> Result<Infallible, ServerError> {
+        self.run_with_clock(ledger, std::convert::identity)
+    }
+
+    /// Like [`Self::run`], on a clock that `convert_time` derives from the system's.
+    pub fn run_with_clock(
+        mut self,
+        ledger: &impl SessionLedger,
+        convert_time: impl Fn(Time) -> Time,
+    ) -> Result<Infallible, ServerError> {
         let config = self.config.clone();
         let listener =
             self.listener.try_clone().map_err(|source| ServerError::Listen { address: config.listen, source })?;
@@ -121,7 +130,7 @@ impl Server {
         let started_at = Instant::now();
         loop {
             let event = events.recv_timeout(POLL_INTERVAL);
-            let now = Time { unix_s: get_unix_s(), monotonic_s: started_at.elapsed().as_secs() };
+            let now = convert_time(Time { unix_s: get_unix_s(), monotonic_s: started_at.elapsed().as_secs() });
             if let Ok(event) = event {
                 self.handle_event(event, now);
             }
