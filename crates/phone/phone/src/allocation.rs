@@ -193,3 +193,65 @@ impl Allocation {
         PlanOutlook::Unfunded { shortfall_wh: shortfall_wh.max(excess_wh) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::PlanOutlook::{Blocked, Expected, Funded, Late, Unfunded};
+
+    const ARRIVALS: ArrivalTimes = ArrivalTimes { direct: 10, requested: 20 };
+
+    /// Charger 0 has 5,000 Wh, charger 1 has 3,000 Wh, charger 2 has none, and charger 3 can receive none. A stop is its
+    /// charger, its amount and its time.
+    fn fund_stops(stops: &[(u32, u32, i64)], limit_wh: Option<u32>) -> Vec<PlannedStop> {
+        let build_position = |net_wh| Position { net_wh, ..Position::default() };
+        let positions = ChargerId::range(0..3).zip([5_000, 3_000, 0].map(build_position)).collect();
+        let mut stops = Vec::from_iter(stops.iter().map(|&(charger, amount_wh, stop_time)| PlannedStop {
+            charger: ChargerId(charger),
+            amount_wh,
+            stop_time: Some(stop_time),
+            ..PlannedStop::default()
+        }));
+        Allocation::fund_stops(&mut stops, positions, limit_wh, ARRIVALS, &Conflicts::default());
+        stops
+    }
+
+    #[test]
+    fn stop_takes_local_credit_and_then_the_transfers_that_arrive_in_time() {
+        for (stop, limit_wh, expected) in [
+            ((0, 5_000, 0), None, (Funded, 5_000, 0, None)),
+            ((0, 5_050, 20), None, (Expected { arrival_time: 20 }, 5_000, 100, None)),
+            ((2, 8_000, 20), None, (Expected { arrival_time: 20 }, 0, 8_000, None)),
+            ((2, 5_000, 10), None, (Expected { arrival_time: 10 }, 0, 5_000, Some(ChargerId(0)))),
+            ((2, 5_100, 19), None, (Late { arrival_time: 20 }, 0, 0, None)),
+            ((2, 1_000, 9), None, (Late { arrival_time: 20 }, 0, 0, None)),
+            ((2, 9_000, 20), None, (Unfunded { shortfall_wh: 1_000 }, 0, 0, None)),
+            ((2, 9_000, 19), None, (Unfunded { shortfall_wh: 9_000 }, 0, 0, None)),
+            ((0, 5_000, 20), Some(4_000), (Unfunded { shortfall_wh: 1_000 }, 4_000, 0, None)),
+            ((3, 1_000, 20), None, (Blocked, 0, 0, None)),
+        ] {
+            let PlannedStop { outlook, ready_wh, unsent_wh, required_source, .. } = fund_stops(&[stop], limit_wh)[0];
+            assert_eq!((outlook, ready_wh, unsent_wh, required_source), expected, "stop={stop:?}");
+        }
+    }
+
+    #[test]
+    fn no_credit_is_promised_to_two_stops() {
+        let (requested, direct) = (Expected { arrival_time: 20 }, Expected { arrival_time: 10 });
+        for (stops, expected) in [
+            // The earlier stop has the local credit.
+            ([(0, 4_000, 30), (0, 4_000, 25)], [requested, Funded]),
+            // Local credit goes before a transfer, and transfers go in the order of planning.
+            ([(2, 4_000, 20), (0, 5_000, 30)], [Unfunded { shortfall_wh: 1_000 }, Funded]),
+            ([(2, 5_000, 30), (2, 5_000, 20)], [requested, Unfunded { shortfall_wh: 2_000 }]),
+            // A stop that cannot be met takes nothing.
+            ([(2, 9_000, 20), (2, 8_000, 20)], [Unfunded { shortfall_wh: 9_000 }, requested]),
+            // Each direct transfer needs one source.
+            ([(2, 4_000, 10), (2, 3_000, 10)], [direct, direct]),
+            ([(2, 4_000, 10), (2, 4_000, 10)], [direct, Late { arrival_time: 20 }]),
+        ] {
+            let outlooks = Vec::from_iter(fund_stops(&stops, None).iter().map(|stop| stop.outlook));
+            assert_eq!(outlooks, expected, "stops={stops:?}");
+        }
+    }
+}

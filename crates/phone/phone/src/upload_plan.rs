@@ -251,12 +251,18 @@ pub(crate) fn plan_out_of_order_blocks(chains: &[Arc<Chain>], summary: &Summary,
 
 #[cfg(test)]
 mod tests {
-    use cowbridge_protocol::{ChargerInfo, Directory, PublicKey, Roster};
+    use std::ops::Range;
+
+    use cowbridge_protocol::{ChargerInfo, Directory, LedgerKey, PublicKey, Roster, SecretKey};
+    use cowbridge_sync::LogPosition;
 
     use super::*;
 
-    #[test]
-    fn valleys_go_by_priority_then_by_distance_and_those_not_followed_go_last() {
+    const LOG: ChargerId = ChargerId(0);
+    const NONE: u32 = NO_AUTHORIZATIONS;
+
+    /// It has five valleys of one charger.
+    fn build_directory() -> Directory {
         let describe_charger = |index| ChargerInfo {
             name: format!("charger-{index}"),
             key: PublicKey([0; _]),
@@ -265,8 +271,90 @@ mod tests {
             daily_sessions: 1.0,
         };
         let (office_key, chargers) = (PublicKey([0; _]), (0..5).map(describe_charger).collect());
-        let directory =
-            Directory::new(Roster { office_key, start_time: 0, chargers, habits: None, openings_hash: [0; _] });
+        Directory::new(Roster { office_key, start_time: 0, chargers, habits: None, openings_hash: [0; _] })
+    }
+
+    /// Returns the `held_blocks` of a log of five whole blocks, with all authorizations.
+    fn build_chain(held_blocks: &[u32]) -> Chain {
+        let (directory, keys) = (build_directory(), (SecretKey::from([1; 32]), LedgerKey([2; _])));
+        let (mut chain, mut tip) = (Chain::default(), None);
+        for index in 0..5 {
+            let plaintexts = [[&[1_u8][..]; 2]; BLOCK_LENGTH as usize];
+            let block = Segment::append_entries(&directory, (&keys.0, &keys.1), LOG, tip.as_ref(), &plaintexts);
+            held_blocks.contains(&index).then(|| chain.insert(block.clone()));
+            tip = Some(block);
+        }
+        chain
+    }
+
+    fn build_piece((entries, authorized_start, has_start_hash): (Range<u32>, u32, bool)) -> Piece {
+        Piece { log: LOG, entries, authorized_start, has_start_hash }
+    }
+
+    #[test]
+    fn pieces_continue_the_tip_with_the_authorizations_that_the_charger_needs() {
+        let (chain, salt, missing_data) = (build_chain(&[0, 1, 2, 4]), Salt([3; 16]), MissingDataReport::default());
+        let build_relay = |end| LogPosition {
+            end,
+            fingerprint: chain.get_hash(end).map_or(0, |hash| salt.compute_fingerprint(hash)),
+            ..LogPosition::default()
+        };
+        let build_voter =
+            |end, authorized_end| LogPosition { requests_authorizations: true, authorized_end, ..build_relay(end) };
+        let forked = LogPosition { fingerprint: !build_relay(70).fingerprint, ..build_relay(70) };
+        let close_log = |position| LogPosition { is_closed: true, ..position };
+        // The position, `is_stripped`, `certified_length`, the sequence number of a pending receipt, and the piece.
+        for (position, is_stripped, certified_length, pending_sequence, expected) in [
+            (build_relay(0), false, 0, None, Some((0..192, NONE, false))),
+            (build_relay(70), false, 0, None, Some((70..192, NONE, false))),
+            (build_relay(192), false, 0, None, None),
+            (build_relay(256), false, 0, None, Some((256..320, NONE, false))),
+            (build_voter(70, 70), false, 0, None, Some((70..192, 70, false))),
+            (build_voter(70, 10), false, 0, None, Some((10..192, 10, true))),
+            (build_voter(70, 10), false, 100, None, Some((70..192, 100, false))),
+            (build_voter(70, 10), true, 0, None, Some((70..192, NONE, false))),
+            (build_relay(70), false, 0, Some(64), Some((0..192, 0, true))),
+            (build_relay(70), true, 0, Some(64), Some((70..192, 70, false))),
+            (build_relay(70), false, 0, Some(63), Some((70..192, NONE, false))),
+            (forked, false, 0, None, Some((69..70, NONE, true))),
+            (close_log(build_relay(70)), false, 0, None, None),
+            (close_log(build_voter(70, 10)), false, 0, None, Some((10..64, 10, true))),
+            (close_log(build_voter(70, 10)), true, 0, None, None),
+        ] {
+            let summary = &Summary { logs: vec![position], ..Summary::default() };
+            let pending_entries = &Vec::from_iter(pending_sequence.map(|sequence| EntryId { log: LOG, sequence }));
+            let recipient =
+                Recipient { charger: None, summary, salt: &salt, missing_data: &missing_data, pending_entries };
+            assert_eq!(
+                plan_pieces(LOG, &chain, recipient, is_stripped, certified_length),
+                [None, expected.map(build_piece)],
+                "{position:?} is_stripped={is_stripped} pending_sequence={pending_sequence:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn blocks_beyond_a_gap_go_in_runs_unless_the_charger_has_them_or_a_conviction() {
+        let chains = [Arc::new(build_chain(&[0, 2, 3, 4]))];
+        for (held_block, is_convicted, expected) in
+            [(None, false, vec![(128, 320)]), (Some(3), false, vec![(128, 192), (256, 320)]), (None, true, vec![])]
+        {
+            let build_run = |first_index| cowbridge_sync::BlockRun { log: LOG, first_index, block_count: 1 };
+            let summary = Summary {
+                logs: vec![LogPosition::default()],
+                out_of_order_blocks: held_block.map(build_run).into_iter().collect(),
+                convicted: is_convicted.then_some(LOG).into_iter().collect(),
+                ..Summary::default()
+            };
+            let expected =
+                Vec::from_iter(expected.into_iter().map(|(start, end)| build_piece((start..end, NONE, true))));
+            assert_eq!(plan_out_of_order_blocks(&chains, &summary, &[64]), expected, "held_block={held_block:?}");
+        }
+    }
+
+    #[test]
+    fn valleys_go_by_priority_then_by_distance_and_those_not_followed_go_last() {
+        let directory = build_directory();
         let list_logs = |indexes: &[u32]| Vec::from_iter(indexes.iter().copied().map(ChargerId));
         // Charger 2 sends the summary. The default salt selects valley 0.
         for (is_low_traffic, priority_logs, followed_logs, expected) in [

@@ -197,6 +197,10 @@ pub(super) fn plan_idle_entries(inventory: &Inventory, phone: &Summary, groups: 
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
+    use cowbridge_sync::EntryRequest;
+
     use super::*;
 
     #[test]
@@ -221,16 +225,144 @@ mod tests {
 
     #[test]
     fn flood_hardly_changes_the_priority_of_its_valley() {
-        let build_piece = |log, end| Piece { log, entries: 0..end, authorized_start: 0, has_start_hash: false };
         // Each of 45 logs has a third of a day's entries, of which most are recent.
         let (mut pieces, mut recent_counts) =
-            (Vec::from_iter(ChargerId::range(0..45).map(|log| build_piece(log, 22))), [16.0; 45]);
+            (Vec::from_iter((0..45).map(|log| build_piece(log, 0..22, 0, false))), [16.0; 45]);
         let usual_priority = compute_priority(&pieces, &recent_counts);
-        (pieces[0], recent_counts[0]) = (build_piece(ChargerId(0), 100_000), 100_000.0);
+        (pieces[0], recent_counts[0]) = (build_piece(0, 0..100_000, 0, false), 100_000.0);
         let flooded_priority = compute_priority(&pieces, &recent_counts);
         assert!(
             flooded_priority.abs_diff(usual_priority) < usual_priority / 10,
             "{flooded_priority} against {usual_priority}"
         );
+    }
+
+    fn build_piece(log: u32, entries: Range<u32>, authorized_start: u32, has_start_hash: bool) -> Piece {
+        Piece { log: ChargerId(log), entries, authorized_start, has_start_hash }
+    }
+
+    fn build_offer(end: u32, phone_entries: Range<u32>) -> LogOffer {
+        let Range { start, end: phone_end } = phone_entries;
+        let phone = LogPosition { start, end: phone_end, authorized_end: phone_end, ..LogPosition::default() };
+        LogOffer { end, matches_tip: Some(true), phone, ..LogOffer::default() }
+    }
+
+    /// Each log is a valley.
+    fn build_inventory<'a>(offers: &[LogOffer]) -> Inventory<'a> {
+        const LOGS: &[ChargerId] = &[ChargerId(0), ChargerId(1), ChargerId(2), ChargerId(3)];
+        let logs = &LOGS[..offers.len()];
+        Inventory {
+            logs: offers.into(),
+            listed_logs: logs.into(),
+            own_suffix: None,
+            valleys: logs.chunks(1).map(|logs| ValleyOffer { logs, weight: 1 }).collect(),
+            recent_counts: &[],
+            snapshots: Vec::new(),
+        }
+    }
+
+    fn build_summary(entry_requests: &[(u32, u32, u32)]) -> Summary {
+        let build_request = |&(log, start, entry_count)| EntryRequest { log: ChargerId(log), start, entry_count };
+        Summary { entry_requests: entry_requests.iter().map(build_request).collect(), ..Summary::default() }
+    }
+
+    #[test]
+    fn piece_continues_the_tip_of_the_phone_or_has_a_start_hash() {
+        for (phone_entries, matches_tip, start, is_own, expected) in [
+            (0..0, Some(true), 0, false, Some((0..30, false))),
+            (0..0, Some(true), 20, false, Some((20..30, true))),
+            (0..0, Some(true), 30, false, None),
+            (0..10, Some(true), 5, false, Some((10..30, false))),
+            (0..10, Some(true), 12, false, Some((10..30, false))),
+            (0..10, Some(true), 13, false, Some((13..30, true))),
+            (0..10, None, 10, false, Some((10..30, true))),
+            (0..30, Some(true), 5, false, None),
+            (8..10, Some(true), 5, false, Some((10..30, false))),
+            (8..10, Some(true), 5, true, Some((5..30, true))),
+        ] {
+            let offer = LogOffer { matches_tip, ..build_offer(30, phone_entries.clone()) };
+            let expected = expected.map(|(entries, has_hash)| build_piece(0, entries, NO_AUTHORIZATIONS, has_hash));
+            let case = format!("phone={phone_entries:?} matches_tip={matches_tip:?} start={start} is_own={is_own}");
+            assert_eq!(offer.plan_pieces(ChargerId(0), start, is_own), [None, expected], "{case}");
+        }
+    }
+
+    #[test]
+    fn download_reaches_back_as_far_as_the_budget_allows() {
+        let mut inventory = build_inventory(&[build_offer(60, 0..0)]);
+        inventory.snapshots = vec![(100, &[50]), (200, &[40]), (300, &[30])];
+        let measure_piece = |start| build_piece(0, start..60, NO_AUTHORIZATIONS, start > 0).estimate_bytes();
+        for (budget_bytes, min_depth_s, expected_start) in [
+            (measure_piece(0), 0, 0),
+            (measure_piece(0) - 1, 0, 30),
+            (measure_piece(30) - 1, 0, 40),
+            (measure_piece(40) - 1, 0, 50),
+            (0, 0, 50),
+            (0, 200, 40),
+            (0, 1_000, 30),
+        ] {
+            let policy = DownloadPolicy { min_depth_s, ..DownloadPolicy::select(&Summary::default(), 100_000, 1, 0) };
+            let pieces = plan_download(&inventory, 0, &policy, budget_bytes).concat();
+            let expected = build_piece(0, expected_start..60, NO_AUTHORIZATIONS, expected_start > 0);
+            assert_eq!(pieces, [expected], "budget_bytes={budget_bytes} min_depth_s={min_depth_s}");
+        }
+    }
+
+    #[test]
+    fn own_log_leads_and_valleys_follow_by_partition_and_weight() {
+        for (partition, own_log, weights, expected) in [
+            (0, None, [1, 1, 1, 1], [0, 1, 2, 3]),
+            (128, None, [1, 1, 1, 1], [2, 3, 0, 1]),
+            (255, None, [1, 1, 1, 1], [3, 0, 1, 2]),
+            (0, Some(2), [1, 1, 1, 1], [2, 0, 1, 3]),
+            (0, None, [1, 1, 1, 8], [3, 0, 1, 2]),
+        ] {
+            let mut inventory = build_inventory(&[build_offer(30, 0..0); 4]);
+            inventory.own_suffix = own_log.map(|log| (ChargerId(log), 0));
+            inventory.valleys.iter_mut().zip(weights).for_each(|(valley, weight)| valley.weight = weight);
+            let policy = DownloadPolicy::select(&Summary::default(), 100_000, 4, 0);
+            let pieces = plan_download(&inventory, partition, &policy, 100_000).concat();
+            let logs = Vec::from_iter(pieces.iter().map(|piece| piece.log.0));
+            assert_eq!(logs, expected, "partition={partition} own_log={own_log:?} weights={weights:?}");
+        }
+    }
+
+    #[test]
+    fn request_is_cut_to_what_is_held_and_not_yet_sent() {
+        let inventory = build_inventory(&[LogOffer { authorization_floor: Some(7), ..build_offer(30, 0..0) }]);
+        for (request, sent_start, expected) in [
+            ((0, 5, 10), 30, Some(5..15)),
+            ((0, 5, u32::MAX), 99, Some(5..30)),
+            ((0, 5, 10), 12, Some(5..12)),
+            ((0, 5, 10), 5, None),
+            ((0, 30, 10), 99, None),
+            ((9, 0, 10), 30, None),
+        ] {
+            let expected = Vec::from_iter(expected.map(|entries| build_piece(0, entries, 7, true)));
+            let pieces = plan_requested_entries(&inventory, &build_summary(&[request]), &[sent_start]);
+            assert_eq!(pieces, expected, "request={request:?} sent_start={sent_start}");
+        }
+    }
+
+    #[test]
+    fn idle_entries_continue_only_tips_that_nothing_else_continues() {
+        let piece = build_piece(0, 10..30, NO_AUTHORIZATIONS, false);
+        for (phone_entries, is_planned, entry_requests, is_expected) in [
+            (0..10, false, &[][..], true),
+            (0..10, false, &[(9, 0, 1)], true),
+            (0..10, false, &[(0, 0, 1)], false),
+            (0..10, true, &[], false),
+            (0..0, false, &[], false),
+            (0..30, false, &[], false),
+        ] {
+            let inventory = build_inventory(&[build_offer(30, phone_entries.clone())]);
+            let groups = [Vec::from_iter(is_planned.then(|| piece.clone()))];
+            let pieces = plan_idle_entries(&inventory, &build_summary(entry_requests), &groups);
+            let expected = Vec::from_iter(is_expected.then(|| piece.clone()));
+            assert_eq!(
+                pieces, expected,
+                "phone={phone_entries:?} is_planned={is_planned} entry_requests={entry_requests:?}"
+            );
+        }
     }
 }
