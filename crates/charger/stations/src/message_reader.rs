@@ -147,18 +147,19 @@ mod tests {
     #[test]
     fn protocol_violations_are_errors() {
         let largest_header = [&[0x80, 0xff][..], &(MAX_MESSAGE_BYTES as u64).to_be_bytes(), &[0; 4]].concat();
-        for bytes in [
-            vec![0x81, 0],
-            vec![0xc1, 0x80, 0, 0, 0, 0],
-            encode_frames(&[(3, true, b"")]),
-            encode_frames(&[(11, true, b"")]),
-            encode_frames(&[(9, false, b"")]),
-            encode_frames(&[(9, true, &[0; 126])]),
-            encode_frames(&[(0, true, b"")]),
-            encode_frames(&[(1, false, b""), (1, true, b"")]),
-            [encode_frames(&[(1, false, b"[")]), largest_header].concat(),
+        for (bytes, expected) in [
+            (vec![0x81, 0], "UnmaskedFrameFromClient"),
+            (vec![0xc1, 0x80, 0, 0, 0, 0], "NonZeroReservedBits"),
+            (encode_frames(&[(3, true, b"")]), "InvalidOpcode(3)"),
+            (encode_frames(&[(11, true, b"")]), "InvalidOpcode(11)"),
+            (encode_frames(&[(9, false, b"")]), "FragmentedControlFrame"),
+            (encode_frames(&[(9, true, &[0; 126])]), "ControlFrameTooBig"),
+            (encode_frames(&[(0, true, b"")]), "UnexpectedContinueFrame"),
+            (encode_frames(&[(1, false, b""), (1, true, b"")]), "ExpectedFragment"),
+            ([encode_frames(&[(1, false, b"[")]), largest_header].concat(), "MessageTooLong"),
         ] {
-            assert!(MessageReader::default().decode_bytes(&bytes).is_err(), "bytes={bytes:?}");
+            let error = format!("{:?}", MessageReader::default().decode_bytes(&bytes).err());
+            assert!(error.contains(expected), "bytes={bytes:?}: {error}");
         }
     }
 }

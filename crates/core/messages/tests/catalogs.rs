@@ -30,7 +30,8 @@ fn formats_numbers_by_language_and_region() {
     );
     let tags = ["DE", "de_ch", " français ", "de-AT"].map(|text| catalog.parse_language(text).unwrap());
     assert_eq!(tags, ["de", "de-CH", "fr", "de-AT"]);
-    assert!(catalog.parse_language("rm").is_err());
+    let error = catalog.parse_language("rm").map(drop).unwrap_err().to_string();
+    assert!(error.contains("is not one of the languages"), "{error}");
 }
 
 #[test]

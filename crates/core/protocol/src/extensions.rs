@@ -61,6 +61,7 @@ mod tests {
     #[test]
     fn rejects_padding() {
         assert!(decode::<Extensions>(&encode(&vec![0_u8; MAX_EXTENSION_BYTES])).is_ok());
-        assert!(decode::<Extensions>(&encode(&vec![0_u8; MAX_EXTENSION_BYTES + 1])).is_err());
+        let error = decode::<Extensions>(&encode(&vec![0_u8; MAX_EXTENSION_BYTES + 1])).err();
+        assert!(matches!(error, Some(crate::DecodeError::Malformed(_))), "{error:?}");
     }
 }

@@ -175,10 +175,13 @@ mod tests {
     #[test]
     fn rejects_control_characters_and_oversized_reports() {
         assert_eq!(VendorCode::new(" E\u{1b}[2J\né ").as_str(), "E?[2J??");
-        assert!(decode::<VendorCode>(&encode("E\u{1b}[2J")).is_err());
-        assert!(decode::<VendorCode>(&encode(&"x".repeat(51))).is_err());
+        for text in ["E\u{1b}[2J", &"x".repeat(51)] {
+            assert!(matches!(decode::<VendorCode>(&encode(text)), Err(DecodeError::Malformed(_))), "text={text:?}");
+        }
         let report = FaultReport { faults: vec![create_fault(1, FaultCause::Offline); 4], omitted_count: 0 };
-        assert!(FaultReport::decode(&encode(&report)).is_err());
-        assert!(FaultReport::decode(&[0x80, 0, 0]).is_err());
+        for bytes in [encode(&report), vec![0x80, 0, 0]] {
+            let error = FaultReport::decode(&bytes).err();
+            assert!(matches!(error, Some(DecodeError::OutOfRange { field: "fault_report_bytes", .. })), "{error:?}");
+        }
     }
 }

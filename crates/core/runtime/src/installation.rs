@@ -254,7 +254,8 @@ mod tests {
     fn key_of_small_order_is_refused() {
         let text = bech32::encode::<bech32::Bech32>(bech32::Hrp::parse("age").unwrap(), &[0; 32]).unwrap();
         assert!(text.parse::<x25519::Recipient>().is_ok());
-        assert!(text[RECIPIENT_PREFIX.len()..].parse::<InstallationRequest>().is_err());
+        let error = text[RECIPIENT_PREFIX.len()..].parse::<InstallationRequest>().err();
+        assert!(matches!(error, Some(RequestCodeError::Checksum(_))), "{error:?}");
     }
 
     #[test]

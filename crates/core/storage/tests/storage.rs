@@ -162,7 +162,8 @@ fn fault_plan_spans_disks_until_cleared() {
         guard.replace("guard", b"old").unwrap();
         assert!(!plan.has_fired());
         assert_eq!(data.append("log", b"abcd").unwrap_err().kind(), ErrorKind::StorageFull);
-        assert!(plan.has_fired() && guard.replace("guard", b"new").is_err());
+        assert!(plan.has_fired());
+        assert_eq!(guard.replace("guard", b"new").unwrap_err().kind(), ErrorKind::StorageFull);
         assert_eq!(data.read("log").unwrap(), expected.as_bytes());
         assert_eq!(guard.read("guard").unwrap(), b"old");
         plan.clear();

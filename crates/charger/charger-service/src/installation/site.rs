@@ -105,7 +105,8 @@ mod tests {
         let expected = Station { id: "north".into(), ratings_w: vec![22_000, 7_400] };
         assert_eq!("north = 22 kW + 7.4KW".parse(), Ok(expected));
         for text in ["north", "north=", "north=22,11", "north=22+", "north=-3", "north=inf", "north=2x22"] {
-            assert!(text.parse::<Station>().is_err(), "text={text}");
+            let error = text.parse::<Station>().unwrap_err();
+            assert!(error.ends_with("power in kW, such as north=22+7.4"), "text={text}: {error}");
         }
     }
 }

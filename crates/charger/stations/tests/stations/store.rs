@@ -1,5 +1,5 @@
 use cowbridge_stations::{Flag, OpenSession, State, Version};
-use cowbridge_storage::{Disk, MemoryDisk, load_with};
+use cowbridge_storage::{Disk, MemoryDisk, StorageError, load_with};
 use serde_json::json;
 
 use crate::harness::{CONFIG, Harness};
@@ -47,7 +47,8 @@ fn state_is_saved_in_the_format_of_release_0_4_0() {
 fn damaged_state_is_replaced_at_the_start() {
     let mut harness = Harness::new(Version::V16, 5_000);
     harness.disk.flip_bit("stations", 100);
-    assert!(load_with(&harness.disk, "stations", |_, _| Ok(())).is_err());
+    let error = load_with(&harness.disk, "stations", |_, _| Ok(())).err();
+    assert!(matches!(error, Some(StorageError::Corrupt { .. })), "{error:?}");
     harness.restart();
     harness.advance_time(1);
     load_with(&harness.disk, "stations", |_, _| Ok(())).unwrap().unwrap();

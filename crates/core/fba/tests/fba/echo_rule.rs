@@ -24,10 +24,9 @@ fn thresholds_follow_from_the_size_and_the_tolerance() {
     let rule = EchoRule::new(QuorumSet::new_flat(43, NodeIndex::range(0..69)), 16).unwrap();
     assert_eq!([rule.get_vote_threshold(), rule.get_fast_threshold(), rule.get_stop_threshold()], [35, 51, 51]);
     for (threshold, member_count) in [(42, 69), (54, 69), (40, 63)] {
-        assert!(
-            EchoRule::new(QuorumSet::new_flat(threshold, NodeIndex::range(0..member_count)), 16).is_err(),
-            "threshold={threshold}"
-        );
+        let error = EchoRule::new(QuorumSet::new_flat(threshold, NodeIndex::range(0..member_count)), 16).unwrap_err();
+        let error = error.to_string();
+        assert!([threshold, member_count, 16].iter().all(|value| error.contains(&value.to_string())), "{error}");
     }
 }
 

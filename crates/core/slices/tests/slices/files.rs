@@ -90,7 +90,9 @@ fn named_set_round_trips_through_toml_and_refuses_unknown_keys() {
     let text = toml::to_string(&named).unwrap();
     let find_index = |name: &str| CHARGER_IDS.iter().position(|&id| id == name).map(NodeIndex::from_index);
     assert_eq!(toml::from_str::<NamedQuorumSet>(&text).unwrap().resolve_names(&find_index), Ok(build_nested_set()));
-    assert!(toml::from_str::<NamedQuorumSet>(&text.replace("inner_sets", "inner_set")).is_err());
+    let error =
+        toml::from_str::<NamedQuorumSet>(&text.replace("inner_sets", "inner_set")).map(drop).unwrap_err().to_string();
+    assert!(error.contains("unknown field `inner_set`"), "{error}");
 }
 
 #[test]

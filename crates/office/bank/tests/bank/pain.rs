@@ -40,7 +40,8 @@ fn writes_totals_and_restricts_names() {
 
 #[test]
 fn validates_account_identifiers() {
-    assert!("CH9300762011623852958".parse::<Iban>().is_err());
+    let error = "CH9300762011623852958".parse::<Iban>().map(drop).unwrap_err().to_string();
+    assert!(error.contains("wrong check digit"), "{error}");
     assert!("CH4431999123000889012".parse::<Iban>().unwrap().is_qr_iban());
     assert_eq!(["pofichbexxx", "POFI12BE", "POFICHB"].map(|text| text.parse::<Bic>().is_ok()), [true, false, false]);
 }

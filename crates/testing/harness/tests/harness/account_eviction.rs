@@ -1,7 +1,7 @@
 //! Accounts that have moved from memory to the archive.
 
 use cowbridge_harness::{Cooperative, DRIVER_COUNT, Machine};
-use cowbridge_ledger::{Account, Authorizations, Violation};
+use cowbridge_ledger::{Account, Authorizations, Dependency, Rejection, Violation};
 use cowbridge_node::{ARCHIVE_FILE, SNAPSHOT_FILE};
 use cowbridge_protocol::{ChargerId, DriverId, Entry, Operation, codec};
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
@@ -87,7 +87,10 @@ fn damaged_pages_convict_nobody_and_are_computed_again() {
         damage_archive(&mut machine.data, size);
         machine.restart(0);
         let replica = machine.get_node().get_replica();
-        assert!(replica.get_checked_state(SELLER).unwrap().read_account(0, replica).is_err());
+        assert_eq!(
+            replica.get_checked_state(SELLER).unwrap().read_account(0, replica).err(),
+            Some(Rejection::Pending(Dependency::AccountPage(0)))
+        );
         machine.restart(0);
         sell_to_every_driver(&mut cooperative);
         assert_same_accounts(&cooperative);

@@ -213,7 +213,8 @@ fn too_few_foreign_or_forged_signatures_certify_nothing() {
     }
     let mut forged = certify_claims(&[(ORIGIN, claim)]);
     forged.signatures[3].signature = forged.signatures[2].signature;
-    assert!(get_node(&mut cooperative, DISTANT).receive_certificate(forged, 0).is_err());
+    let error = get_node(&mut cooperative, DISTANT).receive_certificate(forged, 0).map(drop).unwrap_err().to_string();
+    assert!(error.contains("cowbridge checkpoint v1"), "{error}");
     let other_hashes = vec![Some([0; 32])];
     deliver_certificate(
         &mut cooperative,

@@ -13,10 +13,10 @@ use cowbridge_phone::Phone;
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
     Accusation, ChargerId, DriverId, Evidence, KeyId, KeyPage, LedgerFormat, LedgerKey, MAX_ENTRY_BYTES, Operation,
-    Receipt, ReceiptTerms, Record, Stream, TopUpRequest, TransferOrder,
+    Receipt, ReceiptTerms, Record, Stream, TopUpRequest, TransferOrder, VerifyError,
 };
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
-use cowbridge_sync::{DEFAULT_WINDOW_BYTES, KeyDelivery, KeyPosition, Message, OrderResult, Summary};
+use cowbridge_sync::{ContactError, DEFAULT_WINDOW_BYTES, KeyDelivery, KeyPosition, Message, OrderResult, Summary};
 
 use crate::known_issues_storage::deliver_office_records;
 
@@ -497,7 +497,8 @@ fn false_receipt_under_the_new_key_convicts_and_stays_hidden_from_the_thief() {
         panic!("{evidence:?}")
     };
     let keys = get_replica(&cooperative, THIEF).get_ledger_keys();
-    assert!(Accusation::unseal_receipt(nonce, sealed_receipt, keys).is_err());
+    let error = Accusation::unseal_receipt(nonce, sealed_receipt, keys).map(drop).unwrap_err().to_string();
+    assert!(error.contains("no held ledger key opens the receipt"), "{error}");
 }
 
 /// Returns the pages that the courier uploads to a scripted `charger`, which sends `messages` in place of its summary.
@@ -527,7 +528,8 @@ fn thief_opens_no_page_and_can_neither_forge_a_key_nor_replay_an_old_one() {
     let pages = vec![thief_key.sign(FOUNDING.get_network(), forged_page.clone()).into()];
     let forged_delivery = KeyDelivery { pages, ..delivery.clone() };
     let node = cooperative.machines[REMOTE.to_index()].charger.get_node_mut();
-    assert!(node.receive_key_delivery(forged_delivery.clone(), 0).is_err());
+    let error = node.receive_key_delivery(forged_delivery.clone(), 0).map(drop).unwrap_err().to_string();
+    assert!(error.contains("cowbridge key page v1"), "{error}");
     node.receive_record(delivery.record.clone(), 0).unwrap();
     node.receive_key_page(&forged_page);
     assert_eq!(node.get_replica().get_write_key(), None);
@@ -538,7 +540,8 @@ fn thief_opens_no_page_and_can_neither_forge_a_key_nor_replay_an_old_one() {
     let (plug_in, courier) = (cooperative.plan_plug_in(0), &mut cooperative.courier);
     let (mut scripted, _) = ScriptedCharger::connect(&FOUNDING, THIEF, courier, plug_in).unwrap();
     scripted.exchange(courier, &summary).unwrap();
-    assert!(scripted.exchange(courier, &[Message::KeyDelivery(forged_delivery)]).is_err());
+    let error = scripted.exchange(courier, &[Message::KeyDelivery(forged_delivery)]).err();
+    assert!(matches!(error, Some(ContactError::Verify(VerifyError::Signature("cowbridge key page v1")))), "{error:?}");
     assert_convergence(&mut cooperative);
 }
 

@@ -4,10 +4,11 @@ use cowbridge_harness::{Cooperative, OPENING_WH};
 use cowbridge_office::{
     AccountKeys, AccountReader, AllowanceIssuer, ChargerLifecycle, Installation, Replacements, ValidatorPlanner,
 };
-use cowbridge_phone::{PlanOutlook, PortableFile};
+use cowbridge_phone::{PhoneError, PlanOutlook, PortableFile};
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{
-    AccountRows, ChargerId, DriverId, GrantNotification, PublicKey, Record, RecordSummary, TopUpRequest, WalletUpdate,
+    AccountRows, ChargerId, DriverId, GrantNotification, PublicKey, Record, RecordSummary, TopUpRequest, VerifyError,
+    WalletUpdate,
 };
 use cowbridge_storage::frames::{decode_frame, encode_frame};
 
@@ -41,9 +42,10 @@ fn altered_answer_changes_nothing() {
     for (index, alter_update) in alterations.into_iter().enumerate() {
         let mut update = genuine.clone();
         alter_update(&mut update);
+        let error = phone.apply_update(&WalletUpdate::decode_file(&update.encode_file()).unwrap()).err();
         assert!(
-            phone.apply_update(&WalletUpdate::decode_file(&update.encode_file()).unwrap()).is_err(),
-            "index={index}"
+            matches!(error, Some(PhoneError::InvalidUpdate(VerifyError::Signature("answer")))),
+            "index={index}: {error:?}"
         );
         assert_eq!(phone.back_up_wallet(), backup, "index={index}");
     }
@@ -73,7 +75,8 @@ fn unsigned_answer_gives_its_records_and_no_amounts_until_the_office_has_signed_
     assert_eq!(get_total_wh(&cooperative), 180_000);
     cooperative.phones[0].apply_update(&genuine).unwrap();
     assert_eq!(get_total_wh(&cooperative), 180_000);
-    assert!(cooperative.phones[0].apply_update(&unsigned).is_err());
+    let error = cooperative.phones[0].apply_update(&unsigned).err();
+    assert!(matches!(error, Some(PhoneError::InvalidUpdate(VerifyError::Signature("answer")))), "{error:?}");
 }
 
 #[test]

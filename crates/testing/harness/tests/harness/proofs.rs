@@ -7,7 +7,7 @@ use cowbridge_harness::{Branch, Cooperative, Founding, UniformDraft, derive_key}
 use cowbridge_ledger::Citations;
 use cowbridge_protocol::{
     Accusation, Attestation, ChargerId, Claim, DriverId, Path, Proof, Receipt, ReceiptTerms, SegmentWriter, Statement,
-    VotePhase,
+    VerifyError, VotePhase,
 };
 
 /// Returns two branches of `log` that share 3 of their 6 entries.
@@ -74,12 +74,16 @@ fn no_combination_of_honest_signatures_verifies_as_a_proof() {
         for start in [length - 1, length, length + 1] {
             for path in segments.as_flattened().iter().filter_map(|segment| Path::from_segment(segment, start)) {
                 let proof = Proof::Conflict { shorter: shorter.clone().into(), longer: longer.clone().into(), path };
-                assert!(proof.verify(directory).is_err(), "{proof:?}");
+                assert!(matches!(proof.verify(directory), Err(VerifyError::Unfounded(_))), "{proof:?}");
             }
         }
     }
     for (first, second) in statements.iter().flat_map(|first| statements.iter().map(move |second| (first, second))) {
-        assert!(Proof::ReusedCounter(first.as_bytes().to_vec(), second.as_bytes().to_vec()).verify(directory).is_err());
+        let error = Proof::ReusedCounter(first.as_bytes().to_vec(), second.as_bytes().to_vec()).verify(directory).err();
+        assert!(
+            matches!(error, Some(VerifyError::Unfounded("the statements are equal" | "signer or counter differ"))),
+            "{error:?}"
+        );
     }
 }
 

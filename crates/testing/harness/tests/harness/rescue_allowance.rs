@@ -8,7 +8,7 @@ use cowbridge_ledger::{Authorizations, Citations, Dependency, Founders, LogState
 use cowbridge_office::{AllowanceIssuer, Balances};
 use cowbridge_protocol::{
     Allowance, ChargerId, DriverId, Entry, Hash, Operation, PrivateRecord, Receipt, ReceiptTerms, RecordNumber,
-    count_steps,
+    VerifyError, count_steps,
 };
 use cowbridge_sync::{ReceiptStatus, Refusal};
 
@@ -119,7 +119,7 @@ fn a_cloned_wallet_gets_no_advance_once_the_updates_have_spread() {
         assert_eq!(buy_with_clone(&mut cooperative, charger), (70_000, 20_000));
     }
     sign_allowances(&mut cooperative, 100_000, 100_000);
-    assert!(cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).is_err());
+    assert_eq!(cooperative.buy_energy(DriverId(0), ChargerId(0), 1_000).err(), Some(Refusal::NoEscrow));
     cooperative.converge();
     assert_eq!(read_books(&mut cooperative), (4 * i64::from(OPENING_WH), 80_000, 80_000));
 }
@@ -140,7 +140,10 @@ fn a_receipt_that_misstates_the_advance_is_disputed() {
     let node = cooperative.machines[1].get_node();
     assert_eq!(node.get_receipt_status(&receipt), ReceiptStatus::Final);
     receipt.terms = ReceiptTerms { advanced_wh: 0, ..receipt.terms };
-    assert!(receipt.verify(cooperative.founding.get_directory()).is_err());
+    assert_eq!(
+        receipt.verify(cooperative.founding.get_directory()).err(),
+        Some(VerifyError::Signature("cowbridge receipt v1"))
+    );
     let signed = Receipt::sign(cooperative.founding.get_network(), &derive_key("charger", 0), receipt.terms);
     assert_eq!(node.get_receipt_status(&signed), ReceiptStatus::Disputed);
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cowbridge_harness::{Branch, Founding};
 use cowbridge_ledger::Chain;
 use cowbridge_protocol::{
-    BLOCK_LENGTH, ChargerId, Directory, MAX_ENTRY_BYTES, Segment, SegmentReader, SegmentWriter, Stream,
+    BLOCK_LENGTH, ChargerId, DecodeError, Directory, MAX_ENTRY_BYTES, Segment, SegmentReader, SegmentWriter, Stream,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -222,5 +222,5 @@ fn skipping_in_a_stored_block_equals_narrowing_it() {
         writer.write_wire(&wire.skip_to(start).unwrap());
         assert_eq!(writer.take_bytes(), encode_suffix(start, has_start_hash), "start={start}");
     }
-    assert!(decode_block().skip_to(64).is_err());
+    assert_eq!(decode_block().skip_to(64).err(), Some(DecodeError::OutOfRange { field: "start", value: 64 }));
 }

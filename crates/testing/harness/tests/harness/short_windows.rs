@@ -109,7 +109,7 @@ fn revocations_overtake_a_backlog_of_records() {
     let held_records = get_lagging_replica(&cooperative).get_held_records();
     assert!(held_records.iter().flat_map(Clone::clone).count() < 400, "{held_records:?}");
     assert_eq!(cooperative.buy_energy(DriverId(0), LAGGING, 1_000), Err(Refusal::AccountBlocked));
-    assert!(cooperative.buy_energy(DriverId(1), LAGGING, 1_000).is_err());
+    assert_eq!(cooperative.buy_energy(DriverId(1), LAGGING, 1_000).err(), Some(Refusal::UnknownKey));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Founding, UniformDraft};
-use cowbridge_protocol::{ChargerId, Claim, Scope, Statement, VotePhase};
+use cowbridge_protocol::{ChargerId, Claim, Scope, Statement, VerifyError, VotePhase};
 use cowbridge_sync::{LogPosition, StatementPosition, Summary};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -63,7 +63,8 @@ fn statement_opens_to_exactly_the_claims_that_were_signed() {
         }
         let index = random.random_range(0..bytes.len());
         bytes[index] ^= 1;
-        assert!(Statement::verify(directory, &bytes).is_err(), "seed={seed}");
+        let error = Statement::verify(directory, &bytes).err();
+        assert_eq!(error, Some(VerifyError::Signature("statement")), "seed={seed}");
     }
 }
 

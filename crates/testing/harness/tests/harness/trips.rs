@@ -4,7 +4,7 @@
 use cowbridge_harness::{Cooperative, OPENING_WH, derive_key};
 use cowbridge_office::{AccountKeys, AllowanceIssuer};
 use cowbridge_phone::PlanOutlook::{self, Expected, Funded, Late, Unfunded};
-use cowbridge_phone::{BackupFile, Phone, PortableFile, Region};
+use cowbridge_phone::{BackupFile, Phone, PhoneError, PortableFile, Region};
 use cowbridge_protocol::{ChargerId, DriverId};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::Refusal;
@@ -283,7 +283,8 @@ fn removed_charger_gets_no_top_up_until_the_driver_returns() {
 fn stop_beyond_the_limit_is_refused_and_displaces_none() {
     let mut cooperative = Cooperative::default();
     (0..16).for_each(|day| _ = plan_stop(&mut cooperative, ChargerId(1), 1_000, day));
-    assert!(cooperative.phones[0].plan_stop(ChargerId(2), 1_000, Some(DAY_S), 0).is_err());
+    let error = cooperative.phones[0].plan_stop(ChargerId(2), 1_000, Some(DAY_S), 0).err();
+    assert!(matches!(error, Some(PhoneError::TooManyPlans(16))), "{error:?}");
     assert!(cooperative.phones[0].cancel_stop(ChargerId(1), Some(0)).unwrap());
     assert_eq!(list_outlooks(&cooperative), [Funded; 15]);
 }

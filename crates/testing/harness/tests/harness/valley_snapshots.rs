@@ -12,6 +12,7 @@ use cowbridge_protocol::{
     WireCertificate,
 };
 use cowbridge_storage::{Disk, FaultKind, FaultTiming, MemoryDisk};
+use cowbridge_sync::Refusal;
 
 /// Chargers 0 to 3 are valley 0, and validate both valleys. Charger 3 only has a log.
 pub const VALIDATORS: [ChargerId; 3] = [ChargerId(0), ChargerId(1), ChargerId(2)];
@@ -323,7 +324,7 @@ fn followed_valley_starts_from_the_logs_of_a_snapshot_and_is_promoted_with_its_r
 /// Asserts that driver 2 can spend exactly `escrow_wh` at `charger`, and that the validators finalize that.
 pub fn spend_all_credit(cooperative: &mut Cooperative, charger: ChargerId, escrow_wh: u32) {
     assert_eq!(cooperative.buy_energy(DriverId(2), charger, escrow_wh + 5_000).unwrap().terms.paid_wh, escrow_wh);
-    assert!(cooperative.buy_energy(DriverId(2), charger, 1_000).is_err());
+    assert_eq!(cooperative.buy_energy(DriverId(2), charger, 1_000).err(), Some(Refusal::NoEscrow));
     catch_up(cooperative, charger);
     assert_eq!(
         get_replica(cooperative, ChargerId(1)).get_final_length(charger),
@@ -340,7 +341,7 @@ fn emptied_charger_sells_again_and_spends_a_transfer_from_before_the_snapshot_on
     spend_all_credit(&mut cooperative, REMOTE, OPENING_WH + TRANSFER_WH);
     empty_data_directory(&mut cooperative.machines[REMOTE]);
     catch_up(&mut cooperative, REMOTE);
-    assert!(cooperative.buy_energy(DriverId(2), REMOTE, 1_000).is_err());
+    assert_eq!(cooperative.buy_energy(DriverId(2), REMOTE, 1_000).err(), Some(Refusal::NoEscrow));
 }
 
 #[test]

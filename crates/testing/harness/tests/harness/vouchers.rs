@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use cowbridge_harness::{
     Branch, Cooperative, Founding, OPENING_WH, ScriptedPhone, VOUCHER_WH, derive_key, run_prepared_contact,
 };
-use cowbridge_ledger::{Authorizations, Citations, LogState};
+use cowbridge_ledger::{Authorizations, Citations, LogState, Rejection, Violation};
 use cowbridge_node::ValleyState;
 use cowbridge_office::{
     AccountKeys, AllowanceIssuer, Balances, ChargerLifecycle, LedgerKeyChanger, OfficeError, VoucherIssuer, Vouchers,
@@ -226,7 +226,7 @@ fn wallet_stays_a_guests_once_a_claim_may_have_reached_the_charger() {
         redemption_count += usize::from(is_redeemed);
         let reopened = cooperative.clone_phone(phone);
         let result = cooperative.phones[reopened].apply_update(&update);
-        assert!(!is_redeemed || result.is_err(), "byte_limit={byte_limit}");
+        assert!(!is_redeemed || matches!(result, Err(PhoneError::GuestWallet)), "byte_limit={byte_limit}");
         let receipt = cooperative.buy_energy(reopened, INN, 50_000).unwrap();
         assert_eq!(receipt.terms.paid_wh, VOUCHER_WH, "byte_limit={byte_limit}");
     }
@@ -437,7 +437,8 @@ fn redemptions_survive_both_encodings_of_a_state_and_a_failed_entry_leaves_none(
         vec![Operation::OpenAccount { driver: derive_guest(&key) }, forger.build_redemption(0, Some(key))];
     operations.push(forger.build_redemption(0, None));
     let mut entry = Entry { elapsed_minutes: 0, operations };
-    assert!(state.apply(&entry, Authorizations::Absent, replica, &mut Vec::new()).is_err());
+    let error = state.apply(&entry, Authorizations::Absent, replica, &mut Vec::new()).err();
+    assert!(matches!(error, Some(Rejection::Invalid(Violation::VoucherReused { index: 0, .. }))), "{error:?}");
     assert_eq!(state, LogState::new(INN));
     entry.operations.pop();
     state.apply(&entry, Authorizations::Absent, replica, &mut Vec::new()).unwrap();
