@@ -366,22 +366,22 @@ Each was checked by someone who had not changed it.
 
 ## Sixth reading, of all changes after release 0.4.0
 
-Two reviewers who had changed none of these tests read them at commit 093aa4ed, and ran nothing. They found successors by name, so a stricter one may exist. **None of the following has been tightened yet.**
+Two reviewers who had changed none of these tests read them at commit 093aa4ed, and ran nothing. They found successors by name, so a stricter one may exist.
 
-### Checks that should be tightened
+### Checks that had become weaker
 
-| Test | What it no longer shows |
-| --- | --- |
-| The lifecycle swarm | After any restore, a duty may return `LedgerIncomplete` until the run ends. It should be an error at the last visit to the office |
-| The swarms' `check_irreversibility` | A missing hash below a snapshot's start passes, and `check_agreement` makes up for that only among intertwined chargers |
-| The model's `has_converged` | One final head beyond a cited head exempts the whole abandoned log |
-| The model's `allows_double_booking` | It omits the new invariant in all runs with a forking origin and a Byzantine node, which is wider than the known issue |
-| `check`, with tariffs | The lower bound of a debit uses the lowest price so far, so an undercharge can pass |
-| `test_activation.py` | That the wait for old chargers survives a restart of the office |
-| `test_bank_exports.py` | A word that seems to confirm a credit, in payment lists; an undeclared export of only credits |
-| `host_changes.rs` | A second restore after a late change |
-| `pause_in_a_downtime_is_no_frozen_register…` | An unchanged register in the queued readings |
-| `test_viewer_can_change_nothing` | Whether a viewer may download a host's file |
+| Test | What it no longer showed | Outcome |
+| --- | --- | --- |
+| The lifecycle swarm | After any restore, a duty may return `LedgerIncomplete` until the run ends. It should be an error at the last visit to the office | It hid a bug: [backups lacked the ballots](../bugs/restore.md#a-backup-lacked-the-ballots-so-a-restored-office-forgot-what-was-final). No error is tolerated now. With a backup of release 0.4.0, the ledger must be complete at the last visit |
+| The swarms' `check_irreversibility` | A missing hash below a snapshot's start passes, and `check_agreement` makes up for that only among intertwined chargers | It follows the hash chains that honest chargers have finalized, and an unknown ancestor fails |
+| The model's `has_converged` | One final head beyond a cited head exempts the whole abandoned log | Only the entries beyond the cited head are exempt |
+| The model's `allows_double_booking` | It omits the new invariant in all runs with a forking origin and a Byzantine node, which is wider than the known issue | The switch is gone, and the invariant holds in all runs. Those with a forking origin and a Byzantine node model only an office that has the seal |
+| `check`, with tariffs | The lower bound of a debit uses the lowest price so far, so an undercharge can pass | The bound is the price of the hour by the charger's clock, in the tariff that it held or a later one. After a crash or a lost disk, any earlier tariff still counts. A new test finds a sale at the base price, the former price and the night price |
+| `test_activation.py` | That the wait for old chargers survives a restart of the office | It checks the refusal with the office stopped, and again after its restart |
+| `test_bank_exports.py` | A word that seems to confirm a credit, in payment lists; an undeclared export of only credits | Two new tests. The word waits until it is classified. The export blocks the close until the whole export is imported |
+| `host_changes.rs` | A second restore after a late change | Restored, for two hosts, with and without a backup of the change |
+| `pause_in_a_downtime_is_no_frozen_register…` | An unchanged register in the queued readings | A new test has the unchanged register. Unlike release 0.4.0, the charger stops that session and bills 100 Wh: a frozen register sends the same messages, and doubt is settled in the driver's favour |
+| `test_viewer_can_change_nothing` | Whether a viewer may download a host's file | It asserts the exact set of allowed paths. A new test downloads the file as a viewer, which the manual permits |
 
 ### Weaker, because the remedy differs from what the old test expected
 

@@ -115,6 +115,19 @@ def test_word_that_seems_to_confirm_a_credit_waits_until_it_is_classified(cooper
         assert import_file(cooperative, export) == {"credited": 1_000 + 100 * index}
 
 
+@pytest.mark.parametrize(("title", "value"), CONFIRMATIONS)
+def test_word_that_seems_to_confirm_a_listed_payment_waits_until_it_is_classified(
+    cooperative: Cooperative, title: str, value: str
+) -> None:
+    payment_list = f"reference;member_id;amount;{title}\nA;M2;7;{value}\n"
+    assert f'column {title}: value "{value}" is not classified' in get_list_error(cooperative, payment_list)
+    assert get_uncollected_minor(cooperative) == [0, 0]
+    mapping = suggest_mapping(cooperative, payment_list) | {"currency_column": None}
+    confirm_mapping(cooperative, "list", mapping | {"values": {title: {value: "booked"}}})
+    cooperative.import_payments(payment_list)
+    assert get_uncollected_minor(cooperative) == [0, 700]
+
+
 def test_negative_amount_does_not_hide_unsigned_debits(cooperative: Cooperative) -> None:
     save_mapping(cooperative, "date", "amount", "text")
     export = f"date;amount;text;code\n{BOOKING_DATE};40;{REFERENCE};S\n{BOOKING_DATE};-2;Fee;S\n"
@@ -185,6 +198,20 @@ def test_filtered_export_neither_fails_nor_proves_a_balance(cooperative: Coopera
     rows = "".join(f"{BOOKING_DATE};{amount};{REFERENCE};{balance}\n" for amount, balance in [(50, 150), (20, 165)])
     assert import_file(cooperative, f"date;amount;text;Saldo\n{rows}") == {"credited": 7_000}
     assert "no statement with balances" in cooperative.get_office_error("bank", "balance")
+    cooperative.run_office("close-period")
+
+
+def test_undeclared_export_of_only_the_credits_blocks_the_close_until_the_whole_export(
+    cooperative: Cooperative,
+) -> None:
+    save_mapping(cooperative, "date", "amount", "text")
+    rows = [f"{BOOKING_DATE};{row}\n" for row in [f"50;{REFERENCE};150", "-5;Fee;145", f"20;{REFERENCE};165"]]
+    assert import_file(cooperative, f"date;amount;text;Saldo\n{rows[0]}{rows[2]}") == {"credited": 7_000}
+    assert [row["amount_minor"] for row in cooperative.run_office("bank", "balance")["differences"]] == [-500]
+    assert "period=1 does not balance" in cooperative.get_office_error("close-period")
+    summary = import_file(cooperative, "date;amount;text;Saldo\n" + "".join(rows))
+    assert summary == {"already_imported": 7_000, "outgoing": -500}
+    assert cooperative.run_office("bank", "balance")["differences"] == []
     cooperative.run_office("close-period")
 
 

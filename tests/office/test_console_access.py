@@ -7,7 +7,15 @@ from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
 
-from console_page import JOB_TIMEOUT_MS, confirm_preview, follow_links, log_in, submit_form, wait_for_result
+from console_page import (
+    JOB_TIMEOUT_MS,
+    confirm_preview,
+    download_result,
+    follow_links,
+    log_in,
+    submit_form,
+    wait_for_result,
+)
 from cooperative import Console, Cooperative
 from playwright.sync_api import Browser, Page, expect
 
@@ -60,9 +68,25 @@ def test_viewer_can_change_nothing(cooperative: Cooperative, page: Page) -> None
     expect(page.locator("main .button")).to_have_count(0)
     records = list_audit_records(cooperative)
     fields: Any = {"member": "M3", "name": "New"}
-    for path in set(OPERATION_PATHS) - {"statements/export", "statements/host-file", "staff/change-password"}:
-        assert page.request.post(console.url + path, multipart=fields).status == 403, path
+    statuses = {path: page.request.post(console.url + path, multipart=fields).status for path in OPERATION_PATHS}
+    allowed_paths = {path for path, status in statuses.items() if status != 403}
+    assert allowed_paths == {"statements/export", "statements/host-file", "staff/change-password"}
     assert list_audit_records(cooperative) == records
+
+
+def test_viewer_downloads_a_host_file_and_changes_nothing(cooperative: Cooperative, page: Page) -> None:
+    console = cooperative.start_all()
+    cooperative.fund_phone()
+    cooperative.plug_in("phone", "C0", "--kwh=1")
+    cooperative.spread_updates()
+    cooperative.run_office("close-period")
+    cooperative.run_office("export-host-file", "=Dairy", "dairy.audit")
+    log_in(page, add_account(cooperative, console, "viewer"), "viewer", "statements")
+    records = list_audit_records(cooperative)
+    follow_links(page, "Export a host's audit file")
+    submit_form(page, payee="=Dairy")
+    assert download_result(page).read_bytes() == (cooperative.directory / "dairy.audit").read_bytes()
+    assert [row for row in list_audit_records(cooperative) if row["actor"] == "viewer" and row not in records] == []
 
 
 def test_service_checks_the_current_role_at_the_confirmation(cooperative: Cooperative, page: Page) -> None:

@@ -62,6 +62,10 @@ def test_activation_waits_for_old_chargers_and_not_for_old_phones(
             restart_upgraded(cooperative, name, cowbridge_executable)
         assert sell_with_old_phones_and_count_final_payments() == 1
         assert "1 chargers have not reported" in cooperative.get_office_error("activate-format")
+        cooperative.stop_process("office")
+        assert "1 chargers have not reported" in cooperative.get_office_error("activate-format")
+        cooperative.start_office()
+        assert "1 chargers have not reported" in cooperative.get_office_error("activate-format")
 
         restart_upgraded(cooperative, CHARGERS[-1], cowbridge_executable)
         assert sell_with_old_phones_and_count_final_payments() == 2

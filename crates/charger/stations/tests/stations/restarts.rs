@@ -212,6 +212,24 @@ fn pause_in_a_downtime_is_no_frozen_register_if_the_queue_precedes_the_status() 
     assert!(!harness.has_remote_stop() && remaining_s.abs_diff(180 + 20) < 10, "remaining_s={remaining_s}");
 }
 
+/// A frozen register sends the same messages, so the downtime counts as charging, and the rest of the payment returns.
+#[test]
+fn pause_in_a_downtime_stops_the_session_if_no_queued_reading_rises() {
+    let mut harness = create_charging_station(Version::V16, 2_000);
+    restart_after(&mut harness, 600, 0);
+    for age_s in (0..=590).rev().step_by(10) {
+        harness.advance_time(1);
+        harness.station_epoch_s = Some(1_700_000_000 - age_s);
+        harness.send_reading(1_100);
+    }
+    assert!(!harness.has_remote_stop(), "the queue may still have a rise");
+    harness.send_status("SuspendedEV");
+    harness.send_readings([1_100; 10]);
+    assert!(harness.has_remote_stop());
+    harness.send_stop(json!(1_100));
+    assert_eq!(harness.list_billed_wh(), [100]);
+}
+
 #[test]
 fn later_step_of_the_stations_clock_makes_no_coarse_register_look_frozen() {
     let mut harness = create_charging_station(Version::V16, 2_000);
