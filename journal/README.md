@@ -155,6 +155,7 @@ One file per design decision, by area: the problem, every option with its number
 - [Replaying on many hosts](decisions/testing/cluster.md)
 - [Coordinating a thousand hosts](decisions/testing/many-hosts.md)
 - [The cluster and its check at 18,000 chargers](decisions/testing/cluster-at-ten-times-the-size.md)
+- [The large runs of release 0.5.0](runs/large-runs-0.5.0.md)
 
 ## Bugs
 
@@ -188,4 +189,5 @@ Measurements and reviews.
 - [Can the tests fail?](runs/safeguard-removal.md)
 - [What broke at full size](runs/scale.md)
 - [Runs at three and ten times the size](runs/ten-times-the-size.md)
+- [The large runs of release 0.5.0](runs/large-runs-0.5.0.md)
 - [Where the time goes at full size](runs/where-the-time-goes.md)
