@@ -155,7 +155,6 @@ One file per design decision, by area: the problem, every option with its number
 - [Replaying on many hosts](decisions/testing/cluster.md)
 - [Coordinating a thousand hosts](decisions/testing/many-hosts.md)
 - [The cluster and its check at 18,000 chargers](decisions/testing/cluster-at-ten-times-the-size.md)
-- [The large runs of release 0.5.0](runs/large-runs-0.5.0.md)
 
 ## Bugs
 
