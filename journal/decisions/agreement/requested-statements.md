@@ -13,14 +13,16 @@ An honest owner and a tampered charger send the same request, so no authenticati
 | A followed valley | The ballot's accept, of what is final without it. That rule existed | Applying within the budget only: the owner still stalls beyond it |
 | A certified valley | The statement claims the certified prefix as accepted. Its signers are a blocking set that has accepted it | Raising the ballot: one flood would put 18,000 ballots into every guard, and a log with a ballot cannot skip to a snapshot. Following the valley: 630 MB on request. A signature on the certificate: only phones that have met the owner collect a whole quorum |
 | More than 2,560 logs | The applied valleys and a random range of the others, every two hours | All logs: relays give an oversized statement a 64th of a window, about 4,700 logs. A range in turn: a receiver that gets every seventh statement could miss a valley for good |
-| Validators that require the charger | It applies the valley at once if a blocking set names it or no quorum is without it, and otherwise after five daily checks at which entries waited for it | Whenever one validator names it: a liar names everybody. Votes on unchecked entries: a new voting rule |
+| Validators that require the charger | It applies the valley at once if a blocking set names it or no quorum is without it, and otherwise after three daily checks at which its vote would have completed a quorum, and the entries were not final | Whenever one validator names it: a liar names everybody. Votes on unchecked entries: a new voting rule |
 
 An accept under a digest implies an echo. So a charger that has lost a certified head with its data directory backs nothing of that log until it holds the head again, as it does for a lost accept. Otherwise its echo of another branch would convict it.
 
 **Wrong guess.** "No quorum without it" seemed to cover all sets that differ. With the `diverse` style, 5 of 60 swarm seeds stalled: each charger is named by most others but not by itself, no single one is indispensable, and all waited for each other. Hence the blocking set, and the daily check assumes that every such member is waiting too.
 
+The daily check first ended a wait once the other members' claims formed a quorum. In seed 77,101 a liar's claims did so for good. Now only finality ends it. In seed 77,119 five checks took half of the drain, and the charger stopped voting two entries early. Now it takes three checks, ignores oversized sets such as a flood declares, and votes for at least 30 days. Such a valley still stalls three days longer than under release 0.4.0. So 1 of 60 new seeds of that swarm, 78,108, still misses the end of its drain: it has three changes of plan and such a stall, and was finalizing its last entry.
+
 ## Costs
 
 - At 18,000 chargers a statement covers about an eighth of the valleys that its signer does not apply. The owner then waits for eight received statements on average. That is computed, not measured. With one valley per statement, 3 of 8 seeds of the swarm with distant valleys did not finish within their drain, which has about one visit a day.
 - A flood still makes every charger sign twelve statements a day, and fills the caches of relayed statements up to their bound.
-- A charger sees no statements on a certified valley, so it does not notice that validators there depend on it.
+- A charger sees no statements on a certified valley, so it does not notice that validators there depend on it. Nor does a stopped log count in the daily check, because a liar's fork would then stall it on paper.

@@ -21,6 +21,21 @@ The changes within a step were not measured one by one. A restart went from 320 
 
 The heap after the first step had 114 MB: the nearest 1,800 logs 39, records 16, restored hashes 12, distant tips 9, the table of logs 7, decompressed keys 6, the benchmark's buffers 7, and heads, roster, guards and indexes 14. Code and the allocator add some 60 MB. So the nearest valleys and the allocator alone exceed 90 MB, and the target needs them to shrink too.
 
+## Where the time goes
+
+One profile of `--chargers 18000 --history-days 1 --days 1`, development build, at a load average of 140: 8.0 CPU seconds a day. The shares are of the worker's 3,841 samples, which include its start, and overlap.
+
+| Part | Share |
+| --- | --- |
+| Receiving segments | 20% |
+| Verifying signatures in batches, of heads, certificates and statements | 20% |
+| Planning and coding the download | 16% |
+| Checking and decoding received entries | 12% |
+| Verifying the digests of statements, and tallying | 7% |
+| The commit | 6% |
+
+No function has more than 7%, so no local change halves the time.
+
 ## Options
 
 | Question | Chosen | Rejected |

@@ -138,16 +138,23 @@ impl Federation {
         !self.non_core_members.is_empty()
     }
 
-    /// Returns whether a member has declared a set other than the own one that names this node.
+    /// Lists the members' sets that name this node, except the own one.
+    fn list_naming_sets(&self) -> impl Iterator<Item = &Arc<QuorumSet>> {
+        let other_sets = self.distinct_sets.iter().map(|(set, _)| set).filter(|set| !Arc::ptr_eq(set, &self.own_set));
+        other_sets.filter(|set| self.own_node.is_some_and(|node| set.collect_nodes().contains(&node)))
+    }
+
+    /// Returns whether a member has declared another set that names this node. An oversized one counts only while such
+    /// sets are followed.
     pub fn is_named_by_member(&self) -> bool {
-        let mut other_sets = self.distinct_sets.iter().filter(|(set, _)| !Arc::ptr_eq(set, &self.own_set));
-        self.own_node.is_some_and(|node| other_sets.any(|(set, _)| set.collect_nodes().contains(&node)))
+        self.list_naming_sets()
+            .any(|set| self.follows_oversized_sets || !is_oversized(set, &self.own_set.collect_nodes()))
     }
 
     /// Returns whether the declared sets of a blocking set name this node, or leave no quorum without it whatever the
     /// other members declare. Byzantine members alone cause neither unless they are a blocking set.
     pub fn is_needed_by_members(&self) -> bool {
-        let Some(own_node) = self.own_node.filter(|_| self.is_named_by_member()) else { return false };
+        let Some(own_node) = self.own_node.filter(|_| self.list_naming_sets().next().is_some()) else { return false };
         let names_own_node =
             |node| self.get_declared_set(node).is_some_and(|set| set.collect_nodes().contains(&own_node));
         let members = BTreeSet::from_iter(self.members.iter().copied());

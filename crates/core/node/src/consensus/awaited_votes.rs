@@ -1,7 +1,7 @@
 //! Finds the valleys that stall without the votes of a node which their plans do not name.
 //!
 //! A validator's owner may require that node. A Byzantine validator can declare the same, so the node does not apply the
-//! valley for that alone. It does once entries have waited for days, with a quorum only if the node is in it.
+//! valley for that alone. It does once entries have not become final for days, although its vote completes a quorum.
 
 use std::collections::BTreeMap;
 
@@ -10,13 +10,17 @@ use cowbridge_protocol::{ChargerId, VotePhase};
 use cowbridge_storage::{Disk, StorageError, load_value, save_value};
 use serde::{Deserialize, Serialize};
 
-use super::stall::{CHECK_INTERVAL_S, STALL_CHECK_COUNT};
+use super::stall::CHECK_INTERVAL_S;
 use super::{Committee, ConsensusContext};
 use crate::NodeError;
 use crate::replica::{LANE_COUNT, Lanes, Log, combine_lanes};
 
 const AWAITED_VOTES_FILE: &str = "awaited-votes";
 const AWAITED_VOTES_VERSION: u16 = 1;
+/// Entries that a quorum has echoed usually become final within two days.
+const STALL_CHECK_COUNT: u32 = 3;
+/// The node then votes for at least this many checks, so that a Byzantine validator cannot cause a stall every week.
+const MIN_VOTING_CHECK_COUNT: u32 = 30;
 
 /// It is stored, so that restarts neither postpone the node's votes nor end them.
 #[derive(Default, Deserialize, Serialize)]
@@ -25,11 +29,18 @@ pub(super) struct AwaitedVotes {
     check_time: i64,
 }
 
-/// A length of one log that the members have backed with a quorum only if that has this node.
+/// A length of one log that a quorum with this node would back, and that is not final or has needed the node.
 #[derive(Clone, Copy, Deserialize, Serialize)]
 struct Target {
     length: u32,
+    /// From a stall on, it counts every check.
     failed_check_count: u32,
+}
+
+impl Target {
+    fn is_stalled(&self) -> bool {
+        self.failed_check_count >= STALL_CHECK_COUNT
+    }
 }
 
 impl AwaitedVotes {
@@ -42,7 +53,7 @@ impl AwaitedVotes {
 
     /// Returns whether one of `logs` has stalled without the node's vote.
     pub fn has_stalled_log(&self, logs: &[ChargerId]) -> bool {
-        let is_stalled = |log| self.targets.get(log).is_some_and(|it| it.failed_check_count >= STALL_CHECK_COUNT);
+        let is_stalled = |log| self.targets.get(log).is_some_and(Target::is_stalled);
         !self.targets.is_empty() && logs.iter().any(is_stalled)
     }
 }
@@ -70,14 +81,16 @@ impl ConsensusContext<'_> {
                     [true, false].map(|has_node| self.find_backed_lengths(committee, batch, has_node));
                 for (lane, &id) in logs.iter().enumerate() {
                     let (log, backed_length) = (self.replica.get_log(id), with_node[lane]);
-                    // After a restart the members' statements are missing, and only the final length shows progress.
+                    // A Byzantine validator can claim a vote that no other one counts, so only finality ends the wait.
+                    // The node then goes on voting until the others have a quorum by themselves.
                     let is_open = |target: &Target| {
-                        target.length > without_node[lane]
-                            && (target.length <= backed_length || target.length > log.get_finalized())
+                        let is_recent = target.failed_check_count < STALL_CHECK_COUNT + MIN_VOTING_CHECK_COUNT;
+                        target.length > log.get_finalized()
+                            || (target.is_stalled() && (is_recent || target.length > without_node[lane]))
                     };
-                    let count_check = |Target { length, failed_check_count }| Target {
-                        length,
-                        failed_check_count: failed_check_count + u32::from(length <= backed_length && !is_lagging),
+                    let count_check = |target: Target| {
+                        let has_failed = target.is_stalled() || (target.length <= backed_length && !is_lagging);
+                        Target { failed_check_count: target.failed_check_count + u32::from(has_failed), ..target }
                     };
                     let new_target = Some(Target { length: backed_length, failed_check_count: 0 }).filter(is_open);
                     let target = old.targets.get(&id).copied().filter(is_open).map(count_check).or(new_target);

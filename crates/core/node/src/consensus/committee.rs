@@ -21,6 +21,8 @@ pub(crate) struct Committee {
     is_distant: bool,
     /// See [`Federation::is_needed_by_members`]. It holds under some plan.
     is_needed_by_members: bool,
+    /// Likewise for [`Federation::is_named_by_member`].
+    is_named_by_member: bool,
     /// Those of all federations but this node, or none in a distant valley.
     members: Members,
     /// Stale while `has_unverified_statements` is set.
@@ -48,6 +50,7 @@ impl Committee {
             is_nearby: false,
             is_distant: replica.is_distant(valley),
             is_needed_by_members: false,
+            is_named_by_member: false,
             members: Members::new(valley),
             ceilings: Ceilings::default(),
             is_eager: false,
@@ -115,9 +118,9 @@ impl Committee {
         self.validators.is_validator()
     }
 
-    /// See [`Federation::is_named_by_member`].
+    /// Returns whether the node is no validator, but a member's set names it.
     pub(super) fn is_named_by_member(&self) -> bool {
-        self.get_succession().list_federations().any(Federation::is_named_by_member)
+        self.is_named_by_member
     }
 
     /// Returns whether the node is no validator, but the members' sets depend on it.
@@ -162,6 +165,8 @@ impl Committee {
         self.has_unverified_statements = true;
         self.is_needed_by_members =
             !self.is_validator() && self.get_succession().list_federations().any(Federation::is_needed_by_members);
+        self.is_named_by_member =
+            !self.is_validator() && self.get_succession().list_federations().any(Federation::is_named_by_member);
         self.members.replace_members(&ids, |id| federation.is_non_core(id), log_count)
     }
 

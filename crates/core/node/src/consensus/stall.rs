@@ -17,7 +17,7 @@ const CHECKPOINT_FILE: &str = "stall-checkpoint";
 const CHECKPOINT_VERSION: u16 = 2;
 pub(super) const CHECK_INTERVAL_S: u64 = 24 * 3_600;
 /// The members of a quorum usually answer within two days of each other.
-pub(super) const STALL_CHECK_COUNT: u32 = 5;
+const STALL_CHECK_COUNT: u32 = 5;
 
 /// What the core members alone have yet to reach. It is stored, so that restarts do not postpone a stall.
 #[derive(Default, Deserialize, Serialize)]

@@ -115,3 +115,9 @@ fn promises_hold_with_digests_while_valleys_with_liars_are_distant() {
 fn restart_applies_the_entries_that_cite_a_distant_log() {
     check_seeds(&[41_027, 41_154, 42_078], |seed| draw_distant_replay(seed, false));
 }
+
+/// A liar's claims complete a quorum on paper, while the honest validators need one whose owner requires a follower.
+#[test]
+fn required_charger_votes_although_a_liar_claims_to_have_voted() {
+    check_seeds(&[77_101, 77_119], |seed| draw_distant_replay(seed, true));
+}
