@@ -71,6 +71,12 @@ The review's table is applied, with the variables, files and comments that follo
 
 **Kept.** The salt label `"shortfall"`, which selects a report, and "shortfall" for missing money or energy. `PlanOutlook`, which the bindings export. The `is_old` that mean an age. "In good standing" in messages to the treasurer. `maximum_power_w` and its siblings, which are keys of `charger.toml`. The harness's `courier`, which the glossary defines.
 
+## Copies and long files
+
+A search for runs of six equal lines found about 35. The app's code field and backup card, and three setups in tests, now stand once. The rest are field lists of structs, frozen formats, migrations, the two bindings' own types, and the last steps of tests.
+
+Seven test files of 610 to 962 lines are split by topic. The app's four message catalogs have just over 600 lines and stay whole: a translator works on one file per language.
+
 ## Check
 
 `sim --allowance-days 3 --restore-day 6` on `scenario generate --chargers 24 --faults equivocate,crash` (874 contacts), before and after. All 20 files are identical, apart from wall times. The test vectors keep their bytes. CPU time was not compared.

@@ -15,6 +15,7 @@ mod releases;
 mod rollout;
 mod sales;
 mod stations;
+mod update_trials;
 mod updates;
 mod validators;
 mod valley_states;

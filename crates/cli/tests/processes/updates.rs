@@ -2,8 +2,6 @@
 //! version and sometimes a fault.
 
 use std::net::{TcpListener, TcpStream};
-use std::os::unix::net::UnixDatagram;
-use std::process::Command;
 use std::{fs, thread};
 
 use cowbridge_release::testing::{create_keys, sign_file};
@@ -14,28 +12,28 @@ use serde_json::Value;
 use crate::cooperative::{BINARY, CHARGERS, ChargerProcess, Cooperative, wait_until};
 use crate::stations::OCPP_SECTION;
 
-const OLD_VERSION: &str = env!("CARGO_PKG_VERSION");
-const NEW_VERSION: &str = "9.0.0";
+pub const OLD_VERSION: &str = env!("CARGO_PKG_VERSION");
+pub const NEW_VERSION: &str = "9.0.0";
 /// No validator, so it waits for nobody.
-const FOLLOWER: &str = "e";
-const KEY_SEEDS: [u8; 3] = [1, 2, 3];
+pub const FOLLOWER: &str = "e";
+pub const KEY_SEEDS: [u8; 3] = [1, 2, 3];
 const OTHER_KEY_SEEDS: [u8; 3] = [4, 5, 6];
-const NO_FAULT: (&str, &str) = ("", ":");
+pub const NO_FAULT: (&str, &str) = ("", ":");
 
 /// The build runs the shell command `fault` if `charger run` starts in a role whose name contains `role`.
-fn create_build(version: &str, (role, fault): (&str, &str)) -> Vec<u8> {
+pub fn create_build(version: &str, (role, fault): (&str, &str)) -> Vec<u8> {
     let launch = format!("COWBRIDGE_VERSION_OVERRIDE=${{version:-{version}}} exec '{BINARY}' \"$@\"");
     format!("#!/bin/sh\ncase $2$COWBRIDGE_ROLE in run*{role}*) {fault};; esac\n{launch}\n").into_bytes()
 }
 
-fn describe_build(version: &str, build: &[u8]) -> Manifest {
+pub fn describe_build(version: &str, build: &[u8]) -> Manifest {
     Manifest::new(version.parse().unwrap(), TARGET, build)
 }
 
 /// A cooperative, and every receipt that it has given.
-struct Fleet {
-    office: ChargerProcess,
-    cooperative: Cooperative,
+pub struct Fleet {
+    pub office: ChargerProcess,
+    pub cooperative: Cooperative,
     receipts: Vec<Value>,
 }
 
@@ -48,7 +46,7 @@ impl Drop for Fleet {
 }
 
 impl Fleet {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let mut cooperative = Cooperative::create();
         cooperative.issue_charger(FOLLOWER, "--valley n");
         for name in CHARGERS.into_iter().chain([FOLLOWER]) {
@@ -62,7 +60,7 @@ impl Fleet {
         Self { office: cooperative.processes.remove("office").unwrap(), cooperative, receipts: Vec::new() }
     }
 
-    fn publish_release(&self, version: &str, fault: (&str, &str)) {
+    pub fn publish_release(&self, version: &str, fault: (&str, &str)) {
         let build = create_build(version, fault);
         self.publish_file(ReleaseFile::create(describe_build(version, &build), &build, None).unwrap(), KEY_SEEDS);
     }
@@ -77,7 +75,7 @@ impl Fleet {
     }
 
     /// Waits until `is_expected` holds for a running charger's status, and notes the port of its latest start.
-    fn wait_for_status(&mut self, name: &str, description: &str, is_expected: impl Fn(&Value) -> bool) {
+    pub fn wait_for_status(&mut self, name: &str, description: &str, is_expected: impl Fn(&Value) -> bool) {
         let cooperative = &mut self.cooperative;
         let find_address = || {
             let log = cooperative.read_log(name);
@@ -94,42 +92,42 @@ impl Fleet {
         cooperative.processes.get_mut(name).unwrap().address = address;
     }
 
-    fn wait_for_state(&mut self, name: &str, text: &str) {
+    pub fn wait_for_state(&mut self, name: &str, text: &str) {
         self.wait_for_status(name, text, |status| {
             status["update"]["state"].as_str().is_some_and(|state| state.contains(text))
         });
     }
 
-    fn wait_for_version(&mut self, name: &str, version: &str) {
+    pub fn wait_for_version(&mut self, name: &str, version: &str) {
         self.wait_for_status(name, version, |status| status["software_version"] == version);
     }
 
-    fn start_session(&mut self, name: &str) {
+    pub fn start_session(&mut self, name: &str) {
         self.receipts.push(self.cooperative.pay(name, 1));
     }
 
-    fn stop_session(&mut self, name: &str) {
+    pub fn stop_session(&mut self, name: &str) {
         self.cooperative.run_command(&format!("phone session {} --stop", self.cooperative.processes[name].address));
         self.wait_for_status(name, "no session", |status| status["open_session_count"] == 0);
     }
 
-    fn buy_energy(&mut self, name: &str) {
+    pub fn buy_energy(&mut self, name: &str) {
         self.start_session(name);
         self.stop_session(name);
     }
 
-    fn visit_charger(&self, name: &str) {
+    pub fn visit_charger(&self, name: &str) {
         self.cooperative.run_command(&self.cooperative.format_plug_in(name, ""));
     }
 
-    fn complete_trial(&mut self, name: &str, version: &str) {
+    pub fn complete_trial(&mut self, name: &str, version: &str) {
         self.wait_for_state(name, "on trial");
         self.buy_energy(name);
         self.wait_for_version(name, version);
     }
 
     /// Sends SIGKILL to the first process only, and waits until its children have released the stores.
-    fn kill_charger(&mut self, name: &str) {
+    pub fn kill_charger(&mut self, name: &str) {
         self.cooperative.kill_charger(name);
         for directory in ["secure", "data"] {
             let directory = fs::File::open(self.cooperative.get_path(name).join(directory)).unwrap();
@@ -138,12 +136,12 @@ impl Fleet {
         }
     }
 
-    fn restart_charger(&mut self, name: &str) {
+    pub fn restart_charger(&mut self, name: &str) {
         self.kill_charger(name);
         self.cooperative.start_charger(name);
     }
 
-    fn withdraw_release(&self) {
+    pub fn withdraw_release(&self) {
         self.cooperative.run_command("office withdraw-release");
         self.cooperative.run_command(&format!("phone plug-in {}", self.office.address));
     }
@@ -167,7 +165,7 @@ impl Fleet {
         wait_until("a trial starts", || names.iter().copied().find(has_started))
     }
 
-    fn assert_receipts_become_final(&mut self) {
+    pub fn assert_receipts_become_final(&mut self) {
         self.cooperative.carry_updates();
         self.receipts.sort_by_key(|receipt| (receipt["charger"].to_string(), receipt["sequence"].as_u64()));
         self.cooperative.assert_final_payments(&Vec::from_iter(&self.receipts));
@@ -373,164 +371,6 @@ fn edit_of_the_key_file_applies_to_a_pending_release_and_revives_no_replaced_key
     fleet.publish_release("9.0.1", NO_FAULT);
     fleet.visit_charger(FOLLOWER);
     fleet.wait_for_state(FOLLOWER, "refused");
-}
-
-#[test]
-fn crash_in_the_session_that_passed_the_trial_is_a_failure() {
-    let mut fleet = Fleet::start();
-    fleet.publish_release(NEW_VERSION, ("candidate", "echo $$ > candidate.pid"));
-    fleet.visit_charger(FOLLOWER);
-    fleet.wait_for_state(FOLLOWER, "on trial");
-    fleet.start_session(FOLLOWER);
-    fleet.wait_for_state(FOLLOWER, "passed its trial");
-    let process_id = fs::read_to_string(fleet.cooperative.get_path("candidate.pid")).unwrap();
-    assert!(Command::new("sh").args(["-c", &format!("kill -KILL {process_id}")]).status().unwrap().success());
-    fleet.wait_for_state(FOLLOWER, "it has ended with signal: 9");
-    fleet.restart_charger(FOLLOWER);
-    fleet.wait_for_version(FOLLOWER, OLD_VERSION);
-    fleet.stop_session(FOLLOWER);
-    fleet.assert_receipts_become_final();
-}
-
-#[test]
-fn trial_keeps_a_short_watchdog_timeout_and_its_failure_allows_for_a_start() {
-    let mut fleet = Fleet::start();
-    let socket_path = fleet.cooperative.get_path("notify");
-    let (socket, (sender, timeouts_s)) = (UnixDatagram::bind(&socket_path).unwrap(), std::sync::mpsc::channel());
-    thread::spawn(move || {
-        let mut buffer = [0; 64];
-        while let Ok(length) = socket.recv(&mut buffer) {
-            if let Some(value) = str::from_utf8(&buffer[..length]).unwrap().trim().strip_prefix("WATCHDOG_USEC=") {
-                _ = sender.send(value.parse::<u64>().unwrap() / 1_000_000);
-            }
-        }
-    });
-    fleet.kill_charger(FOLLOWER);
-    let mut command = Command::new("sh");
-    command.args(["-c", &format!("WATCHDOG_PID=$$ exec '{BINARY}' charger run --json -c {FOLLOWER}/charger.toml")]);
-    command
-        .current_dir(fleet.cooperative.get_path(""))
-        .env("NOTIFY_SOCKET", socket_path)
-        .env("WATCHDOG_USEC", "120000000");
-    fleet.cooperative.start_command(FOLLOWER, command);
-    fleet.publish_release(NEW_VERSION, NO_FAULT);
-    fleet.visit_charger(FOLLOWER);
-    fleet.wait_for_state(FOLLOWER, "on trial");
-    wait_until("a heartbeat shortens the timeout", || timeouts_s.try_iter().find(|&timeout_s| timeout_s == 180));
-
-    fleet.withdraw_release();
-    fleet.visit_charger(FOLLOWER);
-    let receive_change = || wait_until("the timeout changes", || timeouts_s.try_iter().find(|&it| it != 180));
-    assert_eq!([receive_change(), receive_change()], [900, 120]);
-}
-
-#[test]
-fn withdrawal_ends_a_trial() {
-    let mut fleet = Fleet::start();
-    fleet.publish_release(NEW_VERSION, NO_FAULT);
-    fleet.visit_charger(FOLLOWER);
-    fleet.wait_for_state(FOLLOWER, "on trial");
-    fleet.withdraw_release();
-    // One contact brings the withdrawal, and the sale that would pass the trial.
-    fleet.buy_energy(FOLLOWER);
-    fleet.wait_for_status(FOLLOWER, "no update", |status| status["update"].is_null());
-    assert_eq!(fleet.cooperative.get_status(FOLLOWER)["software_version"], OLD_VERSION);
-    fleet.assert_receipts_become_final();
-}
-
-#[test]
-fn build_whose_secure_store_this_one_cannot_open_gets_no_trial() {
-    let mut fleet = Fleet::start();
-    // The build goes on with a guard of its own, and leaves one that this build cannot read.
-    let upgrade_guard = "[ -e new/next ] || { mv new/secure new/next; cp -r new/next new/secure; \
-                         for file in new/secure/own-guard*; do echo next > $file; done; \
-                         sed 's/\"secure\"/\"next\"/' new/charger.toml > new/next.toml; }; \
-                         set -- charger run --config new/next.toml --json";
-    fleet.publish_release(NEW_VERSION, ("self_test", upgrade_guard));
-    fleet.visit_charger(FOLLOWER);
-    fleet.wait_for_state(FOLLOWER, "cannot start on the secure directory that it leaves");
-    assert_eq!(fleet.cooperative.find_event(FOLLOWER, "starting a trial"), None);
-}
-
-#[test]
-fn build_whose_secure_store_only_the_package_cannot_open_gets_no_trial() {
-    let mut fleet = Fleet::start();
-    let package_path = fleet.cooperative.get_path("package");
-    // A child process writes each executable, so that no other test's child inherits it as an open file.
-    let install_package = |source: &str| {
-        assert!(Command::new("install").arg(source).arg(&package_path).status().unwrap().success());
-    };
-    install_package(BINARY);
-    fleet.kill_charger(FOLLOWER);
-    let mut command = Command::new(&package_path);
-    command.args(["charger", "run", "--json", "-c", "e/charger.toml"]).current_dir(fleet.cooperative.get_path(""));
-    fleet.cooperative.start_command(FOLLOWER, command);
-    fleet.publish_release(NEW_VERSION, NO_FAULT);
-    fleet.visit_charger(FOLLOWER);
-    fleet.complete_trial(FOLLOWER, NEW_VERSION);
-
-    let script_path = fleet.cooperative.get_path("script");
-    fs::write(&script_path, create_build(OLD_VERSION, ("self_test", "[ ! -e new/secure/next ] || exit 3"))).unwrap();
-    install_package(script_path.to_str().unwrap());
-    fleet.publish_release("9.0.1", ("self_test", "touch new/secure/next"));
-    fleet.visit_charger(FOLLOWER);
-    fleet.wait_for_state(FOLLOWER, "the packaged build cannot start on the secure directory that it leaves");
-    fleet.publish_release("9.0.2", NO_FAULT);
-    fleet.visit_charger(FOLLOWER);
-    fleet.complete_trial(FOLLOWER, "9.0.2");
-}
-
-#[test]
-fn another_file_ends_a_trial() {
-    let mut fleet = Fleet::start();
-    for next_version in [NEW_VERSION, "9.0.1"] {
-        fleet.publish_release(NEW_VERSION, ("", &format!(": replaced by {next_version}")));
-        fleet.visit_charger(FOLLOWER);
-        fleet.wait_for_state(FOLLOWER, "on trial");
-        fleet.publish_release(next_version, ("candidate", "exit 3"));
-        fleet.buy_energy(FOLLOWER);
-        fleet.wait_for_state(FOLLOWER, "it has ended with exit status: 3");
-        assert_eq!(fleet.cooperative.get_status(FOLLOWER)["software_version"], OLD_VERSION);
-    }
-}
-
-#[test]
-fn withdrawal_of_a_file_for_another_base_ends_no_trial() {
-    let mut fleet = Fleet::start();
-    let build = create_build(NEW_VERSION, NO_FAULT);
-    fleet.publish_release(NEW_VERSION, NO_FAULT);
-    let mut delta = ReleaseFile::create(describe_build(NEW_VERSION, &build), &build, Some(b"another base")).unwrap();
-    KEY_SEEDS[..2].iter().for_each(|&seed| sign_file(&mut delta, seed));
-    fs::write(fleet.cooperative.get_path("delta"), delta.encode()).unwrap();
-    for files in ["release delta", "release"] {
-        fleet.cooperative.run_command(&format!("office publish-release {files} --keys keys"));
-        fleet.cooperative.run_command(&format!("phone plug-in {}", fleet.office.address));
-        fleet.visit_charger(FOLLOWER);
-        fleet.wait_for_state(FOLLOWER, "on trial");
-    }
-    fleet.complete_trial(FOLLOWER, NEW_VERSION);
-}
-
-#[test]
-fn trial_that_starts_while_the_stations_are_offline_needs_a_sale() {
-    let mut fleet = Fleet::start();
-    let config_path = fleet.cooperative.get_path("e/charger.toml");
-    let config = fs::read_to_string(&config_path).unwrap();
-    let lines = config.lines().filter(|line| !line.starts_with("meter") && !line.starts_with("session_duration_s"));
-    fs::write(config_path, Vec::from_iter(lines.chain([OCPP_SECTION])).join("\n")).unwrap();
-    fleet.restart_charger(FOLLOWER);
-    fleet.publish_release(NEW_VERSION, NO_FAULT);
-    fleet.visit_charger(FOLLOWER);
-    fleet.wait_for_state(FOLLOWER, "on trial");
-    // The heartbeat that counts the second contact follows a complete one, and the next has the verdict on it.
-    for contact_count in 1..=3 {
-        fleet.visit_charger(FOLLOWER);
-        fleet.wait_for_state(FOLLOWER, &format!("on trial, with 0 sales in {contact_count} contacts"));
-    }
-    fleet.withdraw_release();
-    fleet.visit_charger(FOLLOWER);
-    fleet.wait_for_status(FOLLOWER, "no update", |status| status["update"].is_null());
-    assert_eq!(fleet.cooperative.get_status(FOLLOWER)["software_version"], OLD_VERSION);
 }
 
 #[test]

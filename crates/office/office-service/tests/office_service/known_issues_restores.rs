@@ -152,7 +152,7 @@ fn chargeback_beside_a_lost_and_an_unpaid_refund_leaves_no_debt() {
 #[should_panic(expected = "the returned record raises the alarm")]
 fn lost_host_change_of_release_0_4_0_raises_an_alarm_before_it_is_imported_again() {
     let [control, has_alarm] = [true, false].map(|is_imported_again| {
-        let (mut cooperative, _) = crate::host_changes::lose_legacy_host_change();
+        let (mut cooperative, _) = crate::lost_host_changes::lose_legacy_host_change();
         cooperative.spread_updates();
         is_imported_again.then(|| crate::host_changes::set_host(&cooperative, "Inn"));
         cooperative.call(Resume::default());

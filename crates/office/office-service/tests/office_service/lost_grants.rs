@@ -1,9 +1,9 @@
 //! Payments that the lost office may have credited, and grants that come back late.
 
-use cowbridge_bank::{CsvMapping, format_creditor_reference};
+use cowbridge_bank::format_creditor_reference;
 use cowbridge_office::AlarmKind;
 use cowbridge_office_service::accounts::{Block, CloseAccount};
-use cowbridge_office_service::bank::{ImportBankFile, SaveBankMapping};
+use cowbridge_office_service::bank::ImportBankFile;
 use cowbridge_office_service::delivery::DeliverPayments;
 use cowbridge_office_service::imports::ImportPayments;
 use cowbridge_office_service::money::{ChargeBack, RefundPayment, VoidPayment};
@@ -407,16 +407,7 @@ fn import_bank_payment(cooperative: &Cooperative, member: usize, amount: u32) {
 #[test]
 fn returned_grant_takes_no_other_members_payment_after_an_early_resume() {
     for other_amount in [4, 8] {
-        let mut cooperative = Cooperative::new(2);
-        let mapping = CsvMapping {
-            date_column: "date".into(),
-            amount_column: "amount".into(),
-            id_column: Some("id".into()),
-            text_column: Some("text".into()),
-            ..CsvMapping::default()
-        };
-        cooperative.call(SaveBankMapping { name: "local".into(), mapping });
-        (0..2).for_each(|member| _ = cooperative.try_collect(member, ChargerId(0)).unwrap());
+        let mut cooperative = crate::reused_references::create_cooperative();
         cooperative.back_up_office();
         import_bank_payment(&cooperative, 0, 8);
         assert_eq!(collect_by_phone(&mut cooperative, 0).amount_wh, 20_000);

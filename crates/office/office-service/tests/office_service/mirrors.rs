@@ -6,29 +6,25 @@ use std::time::SystemTime;
 
 use age::scrypt;
 use cowbridge_office_service::RetirementCause;
-use cowbridge_office_service::accounts::Block;
 use cowbridge_office_service::backup::{BackUp, SetMirror};
 use cowbridge_office_service::duties::RunDuties;
 use cowbridge_office_service::health::GetHealth;
 use cowbridge_office_service::key_backup::GetPassphrase;
 use cowbridge_office_service::money::VoidPayment;
-use cowbridge_office_service::reports::GetMember;
 use cowbridge_office_service::restore::{
     ConfirmPayouts, GetPayoutHold, Restore, RestoreReport, Resume, restore_office,
 };
 use cowbridge_office_service::retirement::ScheduleRetirement;
-use cowbridge_office_service::{Actor, Execute};
 use cowbridge_protocol::{ChargerId, Hash};
 use cowbridge_runtime::{FileFormat, PortableFile};
 use cowbridge_treasury::Account::{Bank, Cash, PrepaidCredit};
-use cowbridge_treasury::DAY_S;
 use serde::{Deserialize, Serialize};
 
 use crate::cooperative::{Cooperative, copy_directory};
 use crate::recovery::execute_on_mirror;
 
 /// Returns a cooperative with a backup, and a mirror that has the later payment A of 1.00.
-fn create_cooperative() -> Cooperative {
+pub fn create_cooperative() -> Cooperative {
     let cooperative = Cooperative::new(1);
     cooperative.back_up_office();
     cooperative.start_mirror();
@@ -36,7 +32,7 @@ fn create_cooperative() -> Cooperative {
     cooperative
 }
 
-fn rename_directory(cooperative: &Cooperative, source: &str, target: &str) {
+pub fn rename_directory(cooperative: &Cooperative, source: &str, target: &str) {
     fs::rename(cooperative.get_path(source), cooperative.get_path(target)).unwrap();
 }
 
@@ -278,6 +274,18 @@ fn copy_of_the_office_neither_writes_nor_stops_the_mirror() {
     assert_eq!(cooperative.get_balances_minor([Bank]), [300]);
 }
 
+/// Runs the copy of the office in directory `name`, and then restores the original from its mirror.
+pub fn assert_copy_leaves_mirror_alone(cooperative: &mut Cooperative, name: &str) {
+    cooperative.service = Some(cooperative.open_service(name));
+    cooperative.assert_refusal(VoidPayment { reference: "A".into() }, "this one is a copy");
+    cooperative.call(SetMirror(None));
+    cooperative.call(VoidPayment { reference: "A".into() });
+    cooperative.restart_office();
+    cooperative.import_payments("B,M0,2.00");
+    assert!(!cooperative.restore_office("office", &["mirror"]).is_held);
+    assert_eq!(cooperative.get_balances_minor([Bank]), [300]);
+}
+
 /// Stops the office, and leaves its mirror as release 0.3.0 does.
 fn remove_owner_files(cooperative: &mut Cooperative) {
     cooperative.service = None;
@@ -297,14 +305,7 @@ fn copy_of_an_office_of_0_3_0_neither_writes_nor_stops_the_mirror() {
             cooperative.import_names("Renamed");
             remove_owner_files(&mut cooperative);
         }
-        cooperative.service = Some(cooperative.open_service("copy"));
-        cooperative.assert_refusal(VoidPayment { reference: "A".into() }, "this one is a copy");
-        cooperative.call(SetMirror(None));
-        cooperative.call(VoidPayment { reference: "A".into() });
-        cooperative.restart_office();
-        cooperative.import_payments("B,M0,2.00");
-        assert!(!cooperative.restore_office("office", &["mirror"]).is_held);
-        assert_eq!(cooperative.get_balances_minor([Bank]), [300]);
+        assert_copy_leaves_mirror_alone(&mut cooperative, "copy");
     }
 }
 
@@ -354,115 +355,6 @@ fn office_that_is_killed_after_storing_the_location_activates_its_mirror() {
     cooperative.import_payments("B,M0,2.00");
     assert!(!cooperative.restore_office("office", &["mirror"]).is_held);
     assert_eq!(cooperative.get_balances_minor([Bank]), [300]);
-}
-
-/// Replaces the office by the directory `name`, and lets the server run its duties on that.
-fn start_server_on(cooperative: &mut Cooperative, name: &str) {
-    cooperative.service = None;
-    fs::remove_dir_all(cooperative.get_path("office")).unwrap();
-    rename_directory(cooperative, name, "office");
-    cooperative.advance_time(DAY_S);
-    cooperative.restart_office();
-    cooperative.service.as_ref().unwrap().call(Actor::Daemon, RunDuties).unwrap();
-}
-
-#[test]
-fn treasury_of_a_rehearsal_does_not_supersede_the_office_that_went_on() {
-    for has_later_command in [false, true] {
-        let mut cooperative = create_cooperative();
-        restore_into(&mut cooperative, "spare", &["backup"]).unwrap();
-        cooperative.service = Some(cooperative.open_service("spare"));
-        cooperative.call(Resume::default());
-        cooperative.restart_office();
-        cooperative.import_payments("B,M0,2.00");
-        start_server_on(&mut cooperative, "spare");
-        if has_later_command {
-            cooperative.call(ConfirmPayouts);
-        }
-        let error = restore_into(&mut cooperative, "office", &["mirror"]).unwrap_err();
-        assert!(error.to_string().contains("different histories"), "{error}");
-    }
-}
-
-/// Restores the backup on a spare machine, resumes it and runs `rehearse`. Returns whether a restore from the mirror
-/// then keeps that treasury, which lacks payment A.
-fn is_rehearsal_kept(rehearse: impl FnOnce(&Cooperative)) -> bool {
-    let mut cooperative = create_cooperative();
-    restore_into(&mut cooperative, "spare", &["backup"]).unwrap();
-    start_server_on(&mut cooperative, "spare");
-    cooperative.call(Resume::default());
-    rehearse(&cooperative);
-    match restore_into(&mut cooperative, "office", &["mirror"]) {
-        Ok(report) => !report.is_treasury_restored,
-        Err(error) => {
-            assert!(error.to_string().contains("different histories"), "{error}");
-            false
-        }
-    }
-}
-
-#[test]
-fn resumed_rehearsal_does_not_supersede_an_idle_office() {
-    assert!(!is_rehearsal_kept(|_| {}));
-    assert!(!is_rehearsal_kept(|cooperative| cooperative.call(ConfirmPayouts)));
-}
-
-#[test]
-fn rehearsal_does_not_supersede_an_office_whose_server_went_on() {
-    for has_command in [false, true] {
-        let mut cooperative = create_cooperative();
-        cooperative.back_up_office();
-        restore_into(&mut cooperative, "spare", &["backup"]).unwrap();
-        cooperative.service = Some(cooperative.open_service("spare"));
-        cooperative.call(RunDuties);
-        if has_command {
-            cooperative.import_payments("B,M0,2.00");
-        }
-        cooperative.advance_time(DAY_S);
-        cooperative.restart_office();
-        cooperative.service.as_ref().unwrap().call(Actor::Daemon, RunDuties).unwrap();
-        let error = restore_into(&mut cooperative, "spare", &["backup", "mirror"]).unwrap_err();
-        assert!(error.to_string().contains("different histories"), "{error}");
-    }
-}
-
-#[test]
-fn rehearsal_with_an_import_does_not_supersede_an_idle_office() {
-    assert!(
-        !is_rehearsal_kept(|cooperative| _ = cooperative.import_payments("B,M0,2.00")),
-        "the rehearsal is not kept"
-    );
-}
-
-#[test]
-fn snapshot_on_which_the_server_has_started_does_not_supersede_a_newer_backup() {
-    for has_later_command in [false, true] {
-        let mut cooperative = Cooperative::new(1);
-        copy_directory(&cooperative.get_path("office"), &cooperative.get_path("snapshot"));
-        cooperative.import_payments("A,M0,1.00");
-        cooperative.back_up_office();
-        start_server_on(&mut cooperative, "snapshot");
-        if has_later_command {
-            cooperative.import_payments("B,M0,2.00");
-            let error = restore_into(&mut cooperative, "office", &["backup"]).unwrap_err();
-            assert!(error.to_string().contains("different histories"), "{error}");
-        } else {
-            let report = restore_into(&mut cooperative, "office", &["backup"]).unwrap();
-            assert!(report.is_treasury_restored && report.is_held);
-            cooperative.restart_office();
-            assert_eq!(cooperative.get_statement(0, None).payments.len(), 1);
-        }
-    }
-}
-
-#[test]
-fn mirror_replaces_a_restored_backup_on_which_only_the_server_has_run() {
-    let mut cooperative = create_cooperative();
-    restore_into(&mut cooperative, "restored", &["backup"]).unwrap();
-    start_server_on(&mut cooperative, "restored");
-    assert!(restore_into(&mut cooperative, "office", &["mirror"]).unwrap().is_treasury_restored);
-    cooperative.restart_office();
-    assert_eq!(cooperative.get_balances_minor([Bank]), [100]);
 }
 
 #[test]
@@ -610,77 +502,6 @@ fn office_has_an_alarm_unless_its_mirror_is_on_another_disk() {
     assert_eq!(cooperative.call(GetHealth).alarms, []);
     other_disk.close().unwrap();
     assert_alarm("is unreachable");
-}
-
-/// Returns a cooperative that has booked two sales of 1 kWh since it has set up its mirror.
-fn book_sales_after_mirror_setup() -> Cooperative {
-    let mut cooperative = create_cooperative();
-    cooperative.try_collect(0, ChargerId(0)).unwrap();
-    for _ in 0..2 {
-        cooperative.charge_car(0, 0, 1_000);
-        cooperative.spread_updates();
-    }
-    cooperative
-}
-
-/// Asserts that the office books and signs on its own ledger, without any contact.
-#[track_caller]
-fn assert_ledger_is_complete(cooperative: &Cooperative) {
-    assert_eq!(cooperative.call(RunDuties).failures, []);
-    assert!(cooperative.reconcile_books().is_balanced);
-    assert_eq!(cooperative.get_statement(0, None).balance.spent_wh, 2_000);
-}
-
-#[test]
-fn mirror_has_the_booked_ledger() {
-    let mut cooperative = book_sales_after_mirror_setup();
-    for lost_path in ["office", "office/data", "office/secure"] {
-        cooperative.restore_office(lost_path, &["backup", "mirror"]);
-        assert_ledger_is_complete(&cooperative);
-    }
-}
-
-#[test]
-fn office_that_has_lost_its_ledger_leaves_that_of_the_mirror() {
-    let mut cooperative = book_sales_after_mirror_setup();
-    cooperative.service = None;
-    fs::remove_dir_all(cooperative.get_path("office/data")).unwrap();
-    cooperative.restart_office();
-    assert_ne!(cooperative.call(RunDuties).failures, []);
-    cooperative.restore_office("office", &["mirror"]);
-    assert_ledger_is_complete(&cooperative);
-}
-
-#[test]
-fn mirror_without_a_ledger_directory_gets_one() {
-    let mut cooperative = book_sales_after_mirror_setup();
-    fs::remove_dir_all(cooperative.get_path("mirror/ledger")).unwrap();
-    cooperative.call(RunDuties);
-    cooperative.restore_office("office", &["mirror"]);
-    assert_ledger_is_complete(&cooperative);
-}
-
-#[test]
-fn sale_is_not_booked_before_the_mirror_has_its_entry() {
-    let mut cooperative = create_cooperative();
-    cooperative.try_collect(0, ChargerId(0)).unwrap();
-    cooperative.charge_car(0, 0, 2_000);
-    fs::remove_dir_all(cooperative.get_path("mirror/ledger")).unwrap();
-    fs::write(cooperative.get_path("mirror/ledger"), "no directory").unwrap();
-    assert!(cooperative.spread_updates().failures.iter().any(|failure| failure.message.contains("mirror")));
-    assert_eq!(cooperative.get_statement(0, None).balance.spent_wh, 0);
-    fs::remove_file(cooperative.get_path("mirror/ledger")).unwrap();
-    assert_ledger_is_complete(&cooperative);
-}
-
-#[test]
-fn mirror_has_a_block_that_no_phone_has_carried() {
-    let mut cooperative = book_sales_after_mirror_setup();
-    cooperative.call(Block { member: "M0".into() });
-    cooperative.restore_office("office", &["mirror"]);
-    assert!(cooperative.call(GetMember { member: "M0".into() }).block_time.is_some());
-    cooperative.spread_updates();
-    assert!(cooperative.plug_in(0, 0, 100).is_none());
 }
 
 #[test]

@@ -14,6 +14,7 @@ use cowbridge_treasury::Account::Bank;
 use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::{Cooperative, copy_directory};
+use crate::mirrors::assert_copy_leaves_mirror_alone;
 
 /// The lease's boot time follows its token and its confirmed end.
 const BOOT_TIME_OFFSET: usize = 24;
@@ -114,14 +115,7 @@ fn clone_office() -> Cooperative {
 #[test]
 fn cloned_disk_neither_writes_nor_stops_the_mirror() {
     let mut cooperative = clone_office();
-    cooperative.service = Some(cooperative.open_service("clone"));
-    cooperative.assert_refusal(VoidPayment { reference: "A".into() }, "this one is a copy");
-    cooperative.call(SetMirror(None));
-    cooperative.call(VoidPayment { reference: "A".into() });
-    cooperative.restart_office();
-    cooperative.import_payments("B,M0,2.00");
-    assert!(!cooperative.restore_office("office", &["mirror"]).is_held);
-    assert_eq!(cooperative.get_balances_minor([Bank]), [300]);
+    assert_copy_leaves_mirror_alone(&mut cooperative, "clone");
 }
 
 #[test]
