@@ -64,6 +64,17 @@ worst of about 30 visits, and its cause was not traced. That run and Quiet have 
 **What failed.** The first version used only certificates whose signers the phone could count. A phone does not know the founding validators, so that rule never applied in the
 simulator, and a comparison of thresholds was void. The tests had given their phones the founding records. `weekly` exposed it.
 
+**Tried, and not adopted: counting the gap.** A certificate is overdue by the certified entries that the *phone* could give. A phone whose cache does not reach back to the
+charger's tip can give none, so it withheld the certificate where nothing else was of use. Counting what the charger lacks under it, on the smaller
+[runs of `weekly`](../charger/snapshots-and-pruning.md#holding-a-snapshot-is-no-reason-to-start-from-it), one each:
+
+| Seed | Age of the heads, before | After | Finality p99, before | After |
+| --- | --- | --- | --- | --- |
+| 1 | 323 / 657 | 314 / 531 | 1,301 | 1,312 |
+| 3 | 137 / 618 | 137 / 618 | 1,030 | 1,045 |
+
+It is far from 168 h, costs finality, and was not measured on `low-traffic`.
+
 ## Short windows
 
 Certificates arrive after the statements there too, so they only cost bytes. **The aim of 65 / 110 h at 250 kB is missed.**
