@@ -34,6 +34,8 @@ const BUYERS: [DriverId; 2] = [DriverId(0), DriverId(1)];
 const BURST_DRIVER: DriverId = DriverId(2);
 const ACTION_COUNT: usize = 60;
 const MAX_DRAIN_ROUND_COUNT: usize = 16;
+/// A new snapshot is proposed only in every fourth round.
+const SNAPSHOT_ROUND_COUNT: usize = 5;
 
 /// In the second swarm these sign no statement, and the test writes their logs.
 const LIARS: [ChargerId; 2] = [ChargerId(4), ChargerId(9)];
@@ -324,19 +326,41 @@ impl Execution {
         Ok(())
     }
 
+    fn exchange_transfers(&mut self) -> anyhow::Result<()> {
+        for (source, destination) in SELLERS.into_iter().flat_map(|source| SELLERS.map(|it| (source, it))) {
+            if get_other_valley(source) != get_other_valley(destination) {
+                self.append_transfer(BURST_DRIVER, source, destination, 1);
+            }
+        }
+        self.run_round()?;
+        ChargerId::range(0..CHARGER_COUNT).for_each(|charger| self.visit_from_other_valley(charger));
+        Ok(())
+    }
+
+    /// Lets each charger follow the other valley, and skip even one block. Returns how many then have a log with a start.
+    fn start_from_snapshots(&mut self) -> anyhow::Result<usize> {
+        (0..SNAPSHOT_ROUND_COUNT).try_for_each(|_| self.exchange_transfers())?;
+        for charger in ChargerId::range(0..CHARGER_COUNT) {
+            let (valley, charger) =
+                (format_valley(get_other_valley(charger)), &mut self.cooperative.machines[charger].charger);
+            charger.tuning.min_skipped_entry_count = BLOCK_LENGTH.into();
+            charger.get_node_mut().set_min_skipped_entry_count(BLOCK_LENGTH.into());
+            charger.get_node_mut().force_valley_state(&valley, Some(ValleyState::Followed));
+        }
+        self.states = [ValleyState::Followed; _];
+        (0..2).try_for_each(|_| self.exchange_transfers())?;
+        self.run_round()?;
+        let replicas = self.cooperative.machines.iter().map(|machine| machine.get_node().get_replica());
+        Ok(replicas.filter(|replica| SELLERS.iter().any(|&log| replica.get_start_length(log) > 0)).count())
+    }
+
     /// Lets new snapshots arise, and connects the valleys.
     fn drain_network(&mut self) -> anyhow::Result<()> {
         self.run_round()?;
         self.cooperative.time += i64::from(SNAPSHOT_INTERVAL_ROUNDS) * ROUND_S;
         for _ in 0..MAX_DRAIN_ROUND_COUNT {
             // A charger without any earlier list requests a snapshot only for a listed transfer to it.
-            for (source, destination) in SELLERS.into_iter().flat_map(|source| SELLERS.map(|it| (source, it))) {
-                if get_other_valley(source) != get_other_valley(destination) {
-                    self.append_transfer(BURST_DRIVER, source, destination, 1);
-                }
-            }
-            self.run_round()?;
-            ChargerId::range(0..CHARGER_COUNT).for_each(|charger| self.visit_from_other_valley(charger));
+            self.exchange_transfers()?;
             for (seller, buyer) in Vec::from_iter(self.expected_wh.keys().copied()) {
                 self.sell_energy(seller, buyer, 2 * OPENING_WH)?;
             }
@@ -349,19 +373,25 @@ impl Execution {
     }
 }
 
-fn run_seed(seed: u64, has_liars: bool) -> anyhow::Result<()> {
+/// Returns how many chargers have started from a snapshot.
+fn run_seed(seed: u64, has_liars: bool) -> anyhow::Result<usize> {
     let (mut execution, rng) = (Execution::new(has_liars), &mut ChaCha8Rng::seed_from_u64(seed));
     let result = (0..ACTION_COUNT).try_for_each(|_| execution.apply_action(rng, seed % 2 == 1));
-    result.and_then(|()| execution.drain_network()).with_context(|| format!("actions={:?}", execution.actions))
+    let result = result.and_then(|()| execution.drain_network()).and_then(|()| execution.start_from_snapshots());
+    result.with_context(|| format!("actions={:?}", execution.actions))
 }
 
 fn check_seeds(seeds: &[u64], has_liars: bool) {
-    let describe_failure = |seed: u64| {
+    let run_caught = |seed: u64| {
         let result = catch_unwind(|| run_seed(seed, has_liars)).unwrap_or_else(|_| Err(anyhow::anyhow!("panicked")));
-        Some(format!("seed={seed}: {:#}", result.err()?))
+        result.map_err(|error| format!("seed={seed}: {error:#}"))
     };
-    let failures: Vec<_> = seeds.par_iter().copied().filter_map(describe_failure).collect();
+    let results: Vec<_> = seeds.par_iter().copied().map(run_caught).collect();
+    let failures = Vec::from_iter(results.iter().filter_map(|result| result.clone().err()));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+    let start_counts = Vec::from_iter(results.into_iter().flatten());
+    println!("chargers that have started from a snapshot: {start_counts:?}");
+    assert!(seeds.len() < 4 || start_counts.iter().any(|&count| count > 0), "{start_counts:?}");
 }
 
 #[test]
