@@ -243,11 +243,15 @@ impl<'a> AccountReporter<'a> {
         Some(row)
     }
 
-    /// Lists the driver's unchecked transfers that the own log has taken in, from the logs without `projected_rows`.
-    fn list_early_transfers(&self, driver: DriverId, projected_rows: &AccountRows) -> Vec<(EntryId, Transfer)> {
-        let logs = ChargerId::enumerate(&self.replica.logs).filter(|(id, _)| !projected_rows.contains_key(id));
-        let notices =
-            logs.flat_map(|(id, log)| log.content.list_unchecked_transfers().iter().map(move |notice| (id, notice)));
+    /// Lists the driver's unchecked transfers that the own log has taken in, from `logs` and from certificates.
+    fn list_early_transfers(
+        &self,
+        driver: DriverId,
+        logs: impl Iterator<Item = ChargerId>,
+    ) -> Vec<(EntryId, Transfer)> {
+        let notices = logs.flat_map(|id| {
+            self.replica.logs[id].content.list_unchecked_transfers().iter().map(move |notice| (id, notice))
+        });
         let held = notices.filter_map(|(log, it)| {
             Some((EntryId { log, sequence: it.sequence }, it.find_transfer(self.replica.own_log)?))
         });
@@ -274,10 +278,12 @@ impl<'a> AccountReporter<'a> {
         entry_budget: &mut u32,
     ) -> AccountRows {
         let mut transfers = BTreeMap::new();
-        let candidates = ChargerId::enumerate(&self.replica.logs).filter(|(_, log)| {
+        // This is the only scan of all logs. The other ones have neither a projected row nor an early transfer.
+        let candidates = Vec::from_iter(ChargerId::enumerate(&self.replica.logs).filter(|(_, log)| {
             log.content.get_notices().may_name_driver(driver) || !log.content.list_unchecked_transfers().is_empty()
-        });
-        let notices = candidates.flat_map(|(id, log)| log.content.list_all_notices().map(move |notice| (id, notice)));
+        }));
+        let notices =
+            candidates.iter().flat_map(|&(id, log)| log.content.list_all_notices().map(move |notice| (id, notice)));
         for (log, notice) in notices.filter(|(_, notice)| notice.driver == driver) {
             let source = EntryId { log, sequence: notice.sequence };
             transfers.extend(notice.find_transfer(self.replica.own_log).map(|transfer| (source, transfer)));
@@ -295,8 +301,10 @@ impl<'a> AccountReporter<'a> {
         }
         transfers.retain(|&source, transfer| self.replica.is_in_transit(source, transfer.destination));
         let project_log = |log| Some((log, self.project_account(driver, log, &mut transfers, entry_budget)?));
-        let projected_rows = AccountRows::from_iter(self.replica.list_log_ids().filter_map(project_log));
-        let early_transfers = self.list_early_transfers(driver, &projected_rows);
+        let candidate_ids = candidates.iter().map(|&(id, _)| id);
+        let projected_rows = AccountRows::from_iter(candidate_ids.clone().filter_map(project_log));
+        let early_transfers =
+            self.list_early_transfers(driver, candidate_ids.filter(|id| !projected_rows.contains_key(id)));
         transfers.extend(early_transfers.iter().copied());
         logs.extend(transfers.iter().flat_map(|(source, transfer)| [source.log, transfer.destination]));
         let describe_log = |log| Some((log, self.describe_log(driver, log, purpose)?));
