@@ -128,7 +128,8 @@ impl ChargerMap {
     }
 }
 
-fn convert_to_point((latitude, longitude): (f32, f32)) -> Option<[f64; 3]> {
+/// Returns Earth-centred coordinates in km, or `None` if a coordinate in degrees is not finite.
+pub fn convert_to_point((latitude, longitude): (f32, f32)) -> Option<[f64; 3]> {
     (latitude.is_finite() && longitude.is_finite()).then(|| {
         let (sin_latitude, cos_latitude) = libm::sincos(f64::from(latitude).to_radians());
         let (sin_longitude, cos_longitude) = libm::sincos(f64::from(longitude).to_radians());

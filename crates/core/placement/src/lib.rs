@@ -24,7 +24,7 @@ mod served_share;
 mod traffic;
 mod transfer;
 
-pub use charger_map::{ChargerMap, Site};
+pub use charger_map::{ChargerMap, Site, convert_to_point};
 pub use forecast::{Forecast, PLAN_LIFETIME_S};
 pub use grant::MAX_GRANT_PARTS;
 pub use prediction::{Candidate, Prediction};

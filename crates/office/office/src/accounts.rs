@@ -121,7 +121,7 @@ impl<'a> AccountReader<'a> {
             record_end: replica.get_held_records().last().map_or(0, |run| run.end),
             totals: GrantTotals { totals_wh: member.totals_wh.clone(), cancelled_wh: member.replaced_wh.clone() },
             allowances: [
-                Allowances::new(self.office).list_allowance_notifications(),
+                Allowances::new(self.office).list_nearby_notifications(member),
                 list_repayment_notifications(self.office, member),
             ]
             .concat(),

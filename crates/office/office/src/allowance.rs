@@ -7,13 +7,16 @@ use cowbridge_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Balances, Debts, LateSales, Office, OfficeError};
+use crate::nearby_chargers::list_nearby_chargers;
+use crate::{Balances, Debts, LateSales, Member, Office, OfficeError};
 
 /// Debts take a week to clear, so a lower limit refuses honest drivers. See
 /// `journal/decisions/credit/rescue-allowance.md`.
 pub const DEFAULT_DRIVER_LIMIT_WH: u32 = 150_000;
 /// Keeps each record near 200 bytes, because a wallet hands one over before each purchase.
 const MAX_CHARGERS_PER_RECORD: usize = 64;
+/// The chargers whose allowance one answer holds. Gossip brings every charger its own, so a wallet only speeds that up.
+const MAX_NOTIFIED_CHARGER_COUNT: usize = 2_048;
 
 /// One charger's allowance according to the final ledger.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -64,12 +67,31 @@ impl<'a> Allowances<'a> {
 
     /// Returns the allowances in force. Wallets carry them to chargers that have not heard of theirs.
     pub fn list_allowance_notifications(self) -> Vec<AllowanceNotification> {
-        let mut chargers_by_record = BTreeMap::<_, Vec<_>>::new();
-        for (&charger, history) in &self.office.registry.allowances {
-            if let (record, AllowanceTerms { cap_wh: 1.., .. }) = history.get_newest() {
-                chargers_by_record.entry(record).or_default().push(charger);
-            }
+        self.build_notifications(self.office.registry.allowances.keys().filter_map(|&id| self.find_allowance(id)))
+    }
+
+    /// Like [`Self::list_allowance_notifications`], for the [`MAX_NOTIFIED_CHARGER_COUNT`] chargers with an allowance
+    /// that are nearest to the credit of `member`.
+    pub(crate) fn list_nearby_notifications(self, member: &Member) -> Vec<AllowanceNotification> {
+        if self.office.registry.allowances.len() <= MAX_NOTIFIED_CHARGER_COUNT {
+            return self.list_allowance_notifications();
         }
+        let chargers = list_nearby_chargers(self.office.node.get_replica().get_directory(), member);
+        self.build_notifications(chargers.filter_map(|id| self.find_allowance(id)).take(MAX_NOTIFIED_CHARGER_COUNT))
+    }
+
+    /// Returns `charger` with the record of its allowance, if one is in force.
+    fn find_allowance(self, charger: ChargerId) -> Option<(ChargerId, RecordNumber)> {
+        let (record, terms) = self.office.registry.allowances.get(&charger)?.get_newest();
+        (terms.cap_wh > 0).then_some((charger, record))
+    }
+
+    fn build_notifications(
+        self,
+        allowances: impl Iterator<Item = (ChargerId, RecordNumber)>,
+    ) -> Vec<AllowanceNotification> {
+        let mut chargers_by_record = BTreeMap::<_, Vec<_>>::new();
+        allowances.for_each(|(charger, record)| chargers_by_record.entry(record).or_default().push(charger));
         let build_notification = |(number, chargers): (_, Vec<_>)| {
             Some(AllowanceNotification { record: self.office.read_signed_record(number)?, chargers: chargers.into() })
         };

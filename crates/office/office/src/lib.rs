@@ -28,6 +28,7 @@ mod late_sales;
 mod ledger_key;
 mod memory_lease;
 mod monitor;
+mod nearby_chargers;
 mod office;
 mod outage_detection;
 mod outages;

@@ -3,34 +3,28 @@
 //! Gossip brings the same records, but only after the sale. The phone also relays them, so each answer starts their
 //! spread once more. A notification is a signed record, so it needs no trust in the wallet.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_protocol::{AllowanceNotification, ChargerId, RecordNumber};
 
 use crate::early_repayments::find_low_headroom_wh;
+use crate::nearby_chargers::{MAX_HOME_VALLEY_COUNT, rank_funded_valleys};
 use crate::{Member, Office};
 
 /// About 20 kB of an answer.
 const MAX_RECORD_COUNT: usize = 128;
 /// Gossip has spread most older top-ups.
 const MAX_TOP_UP_AGE_S: u64 = 10 * 86_400;
-/// Bounds the work of an answer.
-const MAX_VALLEY_COUNT: usize = 3;
 
 /// Returns the grants that repay other drivers' advances in the valleys where `member` has had most credit, and that
 /// the creditors' logs have not deposited. The chargers with the least free cap come first.
 pub(crate) fn list_repayment_notifications(office: &Office, member: &Member) -> Vec<AllowanceNotification> {
-    let (replica, mut totals_wh) = (office.node.get_replica(), BTreeMap::<_, u64>::new());
-    let valleys = replica.get_directory().get_valleys();
-    for (&charger, &total_wh) in member.totals_wh.iter().filter(|_| !office.registry.allowances.is_empty()) {
-        if let Some(valley) = valleys.find_valley(charger) {
-            *totals_wh.entry(valley).or_default() += u64::from(total_wh);
-        }
+    if office.registry.allowances.is_empty() {
+        return Vec::new();
     }
-    let mut ranking = Vec::from_iter(totals_wh);
-    ranking.sort_by_key(|&(_, total_wh)| Reverse(total_wh));
-    let chargers = ranking.iter().take(MAX_VALLEY_COUNT).flat_map(|&(valley, _)| &valleys.get_valley(valley).logs);
+    let directory = office.node.get_replica().get_directory();
+    let (valleys, ranking) = (directory.get_valleys(), rank_funded_valleys(directory, member));
+    let chargers = ranking.iter().take(MAX_HOME_VALLEY_COUNT).flat_map(|&valley| &valleys.get_valley(valley).logs);
     let creditors =
         BTreeSet::from_iter(chargers.clone().filter_map(|&id| Some((find_low_headroom_wh(office, id)?, id))));
     let pending =

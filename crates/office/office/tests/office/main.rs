@@ -1,4 +1,5 @@
 mod accounts;
+mod allowances;
 mod books;
 mod cooperative;
 mod recovery;
