@@ -128,6 +128,7 @@ One file per design decision, by area: the problem, every option with its number
 - [The mirror holds the booked ledger](decisions/office/ledger-in-the-mirror.md)
 - [Several phones per member](decisions/office/several-phones.md)
 - [The office with 400,000 members](decisions/office/office-at-size.md)
+- [Booking a backlog in slices](decisions/office/backlog-slices.md)
 - [Auditing payouts](decisions/office/payout-audit.md)
 - [Two restores gave two chargers one index](decisions/office/index-reservations.md)
 - [Waiting times that never ended](decisions/office/ledger-time.md)

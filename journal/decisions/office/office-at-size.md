@@ -1,6 +1,6 @@
 # The office with 400,000 members
 
-**Decision.** No work per wallet follows the roster. A refresh computes only the balances that can have changed. Every loop over members or logs lets waiting wallets be answered between its steps. [The manual](../../../docs/office-performance.md#400000-members-and-18000-chargers) has the figures.
+**Decision.** Only one scan of the logs per answer follows the roster. A refresh computes only the balances that can have changed. Every loop over members or logs lets waiting wallets be answered between its steps. A backlog is [booked in slices](backlog-slices.md). An answer holds the allowances of at most 2,048 chargers. [The manual](../../../docs/office-performance.md#400000-members-and-18000-chargers) has the figures.
 
 ## Problem
 
@@ -23,12 +23,16 @@ They were measured together, so the gain of each by itself is not known.
 | A grant reads its driver's payments only up to the match | A collection of n payments read n² rows |
 | A charger's row is written only if it has changed | 18,000 rows were replaced in each refresh |
 
+## Allowances in an answer
+
+Allowance records are urgent, so gossip brings each charger its own, and a wallet's copy only comes earlier. An answer therefore covers the valleys with the driver's credit, and then the nearest others, up to 2,048 chargers. That leaves every answer of `full` as it was. The driver's own valleys alone were rejected, because most advances are for first visits. The share served at 18,000 chargers was not measured.
+
 ## Not done
 
 - Each log is still replayed three times. The replays have different cursors, because a rollback of the database undoes only the third.
 - Booking still computes each position with about 20 statements.
-- An answer has all allowances, so with one at every charger it follows the roster.
-- The apps' latency was not measured again. A temporary probe recorded the time between two opportunities for a read: 12 gaps were above 80 ms, the longest 132 ms, and 11 of them in the list of validators.
+- An answer scans all logs for notices of the driver's transfers. It scanned them three times; the gain of one scan was not measured by itself. An index by driver would have to follow each change of a log's branch.
+- A temporary probe recorded the time between two opportunities for a read: 12 gaps were above 80 ms, the longest 132 ms, and 11 of them in the list of validators.
 
 ## Wrong guess
 

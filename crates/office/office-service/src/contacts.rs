@@ -218,17 +218,18 @@ mod tests {
     }
 
     #[test]
-    fn contact_runs_during_the_refresh_for_a_backlog_and_during_no_other() {
+    fn contact_runs_during_the_slices_of_a_backlog_and_during_no_other_refresh() {
         let (_root, service, key) = open_service();
         service.find_revocation(&key).unwrap();
         let mut books = service.lock_books();
-        let transaction = books.run_transaction(false, 0, |books| {
-            let step = service.get_scheduler().push_contact_step(false, |_| ());
-            books.refresh(0)?;
-            assert_eq!(step.try_recv(), Err(TryRecvError::Empty));
-            books.refresh_during_contacts(0).map(|()| step.try_recv())
-        });
-        assert_eq!(transaction.unwrap(), Ok(()));
+        let step = service.get_scheduler().push_contact_step(false, |_| ());
+        books.run_transaction(false, 0, |books| books.refresh(0)).unwrap();
+        assert_eq!(step.try_recv(), Err(TryRecvError::Empty));
+        books.begin_slices();
+        while books.is_booking_backlog() {
+            books.book_backlog_slice(1, 0).unwrap();
+        }
+        assert_eq!(step.try_recv(), Ok(()));
     }
 
     #[test]

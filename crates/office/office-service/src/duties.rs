@@ -40,6 +40,7 @@ impl Procedure for RunDuties {
 
     fn run(self, invocation: &Invocation) -> anyhow::Result<DutyReport> {
         let (mut report, mut queue) = (DutyReport::default(), DeliveryQueue::new(true));
+        invocation.service.replay_backlog();
         for duty in list_duties(false) {
             // The daemon plans in another thread, so that its other duties go on too.
             if matches!(duty.kind, DutyKind::Plans)

@@ -17,6 +17,7 @@ pub mod allowance_plan;
 pub mod app_config;
 mod audit_log;
 pub mod audit_view;
+mod backlog;
 pub mod backup;
 mod backup_verification;
 pub mod bank;

@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use cowbridge_runtime::get_unix_time;
-use cowbridge_treasury::{
-    AuditLog, Overviews, Payments, Progress, ProgressTracker, SessionIndex, Treasury, TreasuryError,
-};
+use cowbridge_treasury::{AuditLog, Overviews, Payments, Progress, ProgressTracker, Treasury, TreasuryError};
 use parking_lot::{ReentrantMutex, ReentrantMutexGuard, RwLock};
 use serde::Serialize;
 use serde_json::Value;
@@ -30,10 +28,6 @@ use crate::{
 };
 
 const READ_LOCK_TIMEOUT: Duration = Duration::from_millis(500);
-/// Booking fewer final entries delays contacts by less than 0.1 s.
-const MIN_BACKLOG_ENTRY_COUNT: u64 = 1_000;
-/// Contacts can bring a new backlog during each pass, which must not postpone the duties without bound.
-const MAX_BACKLOG_PASS_COUNT: usize = 4;
 
 /// Returns Unix seconds.
 pub type Clock = Box<dyn Fn() -> i64 + Send + Sync>;
@@ -42,7 +36,7 @@ pub type Clock = Box<dyn Fn() -> i64 + Send + Sync>;
 pub struct OfficeService {
     directory: OfficeDirectory,
     /// Locked before `books`. [`Self::run_exclusively`] holds it across requests, and stores their time in it.
-    outer_lock: ReentrantMutex<Cell<Option<i64>>>,
+    pub(crate) outer_lock: ReentrantMutex<Cell<Option<i64>>>,
     books: Mutex<Bookkeeper>,
     clock: Clock,
     progress: ProgressTracker,
@@ -192,29 +186,6 @@ impl OfficeService {
         self.worker.get_scheduler()
     }
 
-    /// Books a backlog of final entries while contacts go on. Call it before work that refreshes the books: that pauses
-    /// contacts, and reports any error that has ended this.
-    pub(crate) fn book_backlog(&self) {
-        for _ in 0..MAX_BACKLOG_PASS_COUNT {
-            if !matches!(self.run_backlog_pass(), Ok(true)) {
-                break;
-            }
-        }
-    }
-
-    /// Returns whether it has booked a backlog. Within [`Self::run_exclusively`] it books none.
-    fn run_backlog_pass(&self) -> Result<bool, TreasuryError> {
-        let mut books = self.lock_books();
-        let entry_count =
-            SessionIndex::new(&books.treasury).count_unbooked_entries(books.office.get_node().get_replica())?;
-        if entry_count < MIN_BACKLOG_ENTRY_COUNT || books.fixed_time.get().is_some() {
-            return Ok(false);
-        }
-        let time = self.get_time();
-        books.check_lease()?;
-        books.run_transaction(false, time, |books| books.refresh_during_contacts(time)).map(|()| true)
-    }
-
     /// Calls `run` while no other thread can change the office. All of its commands see one time, and its queries see
     /// the same ledger as its commands, so a dry run predicts the command that follows it. Only an import, which reads no
     /// ledger, lets contacts go on.
@@ -325,7 +296,7 @@ impl Invocation<'_> {
 
     /// Runs one step of a [`Procedure`] in a transaction of its own. Other threads get the office before the next.
     pub(crate) fn run_step<T>(&self, run: impl FnOnce(&mut Context) -> anyhow::Result<T>) -> anyhow::Result<T> {
-        let mut books = self.service.lock_books();
+        let mut books = self.service.lock_consistent_books();
         let time = books.fixed_time.get().unwrap_or_else(|| self.service.get_time());
         books.check_lease()?;
         books
@@ -340,7 +311,7 @@ impl Dispatcher for Invocation<'_> {
         let mut books = if is_read_only && matches!(actor, Actor::Staff(_)) {
             service.try_lock_books()?
         } else {
-            service.lock_books()
+            service.lock_consistent_books()
         };
         let (directory, time) = (&service.directory, books.fixed_time.get().unwrap_or_else(|| service.get_time()));
         if is_read_only {

@@ -3,6 +3,8 @@
 //! The terms of a [`Balance`] have separate sources: grants come from the office's records, escrow from the ledger's
 //! accounts, and spending and transfers from its postings. None is a remainder, so an error in any of them shows.
 
+mod balances;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cowbridge_balance::BalanceTerms;
@@ -11,12 +13,13 @@ use cowbridge_node::AppliedEntry;
 use cowbridge_protocol::{ChargerId, Claim, DriverId, RESERVE};
 use serde::{Deserialize, Serialize};
 
-use crate::debts::{Debt, LimitedAdvances, Loans, track_loan};
+pub use self::balances::{BalanceCursor, Balances};
+use crate::debts::{Loans, track_loan};
 use crate::late_sales::{
     AcceptedRedemptions, AcceptedSales, LateDebtChanges, sum_accepted_spending_wh, sum_late_debt_wh,
     sum_late_redeemed_wh, sum_late_spending_wh,
 };
-use crate::{AbandonedLogs, Debts, LogEnding, Office, OfficeError, PendingLogs, Replacements};
+use crate::{AbandonedLogs, Debts, LogEnding, Office, OfficeError, PendingLogs};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub struct Balance {
@@ -48,14 +51,6 @@ impl Balance {
         let terms_wh = [self.spent_wh, self.escrow_wh, self.in_transit_wh, self.written_off_wh];
         terms_wh.iter().all(|&term_wh| term_wh >= 0) && terms_wh.iter().sum::<i64>() == self.granted_wh
     }
-}
-
-/// A state of the books of one running office. See [`Balances::list_changed_balances`].
-pub struct BalanceCursor {
-    change_count: usize,
-    revision: u64,
-    /// Those whose balance also depends on the standing of chargers, on statements or on the treasurer's decisions.
-    volatile_drivers: Vec<DriverId>,
 }
 
 /// What has left one account along one branch of a log.
@@ -193,6 +188,30 @@ impl FlowTable {
 }
 
 impl Office {
+    /// Applies whole logs until it has applied `min_entry_count` final entries, and returns whether it has got that
+    /// far. It applies none if fewer are waiting. This only shortens the next [`Self::catch_up_books`], which every
+    /// decision about the ledger calls.
+    pub fn replay_backlog_slice(&mut self, min_entry_count: u32) -> bool {
+        let (replica, books) = (self.node.get_replica(), &mut self.books);
+        let logs = ChargerId::range(0..replica.count_logs());
+        let get_length = |log: ChargerId| books.states.get(log.to_index()).map_or(0, LogState::get_length);
+        let count_entries = |log| u64::from(replica.get_final_length(log).saturating_sub(get_length(log)));
+        if logs.clone().map(count_entries).sum::<u64>() < min_entry_count.into() {
+            return false;
+        }
+        let logs = Vec::from_iter(logs.filter(|&log| count_entries(log) > 0));
+        books.states.extend(ChargerId::range(books.states.len() as u32..replica.count_logs()).map(LogState::new));
+        books.revision += 1;
+        let mut applied_count = 0;
+        logs.into_iter().any(|log| {
+            self.run_waiting_reads();
+            let length = self.books.states[log].get_length();
+            self.catch_up_log(log);
+            applied_count += self.books.states[log].get_length() - length;
+            applied_count >= min_entry_count
+        })
+    }
+
     /// Applies the entries that have become final since the last call. Fails if the data directory lacks entries that
     /// were final before; what has been applied is then still a prefix of each final log.
     pub(crate) fn catch_up_books(&mut self) -> Result<(), OfficeError> {
@@ -462,146 +481,5 @@ impl<'a> CreditPositions<'a> {
         holdings.retain(|&(_, amount_wh)| amount_wh > 0);
         holdings.sort_by_key(|&(_, amount_wh)| -amount_wh);
         holdings.into_iter().map(|(charger, amount_wh)| (directory.format_charger(charger), amount_wh)).collect()
-    }
-}
-
-/// Catches up with the final ledger, and then reads the books.
-pub struct Balances<'a> {
-    office: &'a mut Office,
-}
-
-impl<'a> Balances<'a> {
-    pub fn new(office: &'a mut Office) -> Self {
-        Self { office }
-    }
-
-    /// Returns what the driver's wallet shows once it has heard of every final entry: their credit less their debts,
-    /// at chargers in good standing.
-    pub fn sum_usable_wh(&mut self, driver: DriverId) -> Result<i64, OfficeError> {
-        self.office.get_member(driver)?;
-        self.office.catch_up_books()?;
-        let logs =
-            self.office.books.states.iter().map(LogState::get_log).filter(|&log| self.office.node.is_active(log));
-        let accounts_wh: i64 = logs.map(|log| self.assess_account(driver, log).compute_balance_wh()).sum();
-        Ok(accounts_wh + CreditPositions::new(self.office).get_position(driver, RESERVE).sum_credit_wh())
-    }
-
-    /// Returns the part of the driver's debt at `charger` that the cooperative bears, and the advances that
-    /// decisions limit at any charger.
-    pub fn assess_forgiveness(
-        &mut self,
-        driver: DriverId,
-        charger: ChargerId,
-    ) -> Result<(i64, LimitedAdvances), OfficeError> {
-        let is_enrolled = self.office.get_registry()?.members.contains_key(&driver);
-        self.office.catch_up_books()?;
-        if !is_enrolled {
-            return Ok(Default::default());
-        }
-        Ok((self.assess_account(driver, charger).forgiven_wh, Debts::new(self.office).list_limited_advances(driver)))
-    }
-
-    /// A write-off counts as soon as it is due, so a refund does not depend on whether its record has been signed.
-    fn assess_account(&self, driver: DriverId, charger: ChargerId) -> BalanceTerms {
-        let advanced_wh = i64::from(self.office.books.states[charger].get_advances().get_debt_wh(driver))
-            + sum_late_debt_wh(self.office, driver, charger);
-        let debts = if advanced_wh > 0 { Debts::new(self.office).list_debts(driver) } else { Vec::new() };
-        let write_off_wh = debts.iter().find(|debt| debt.charger == charger).map_or(0, Debt::compute_write_off_wh);
-        let (credit_wh, is_stopped) = (
-            CreditPositions::new(self.office).get_position(driver, charger).sum_credit_wh(),
-            !self.office.node.is_active(charger),
-        );
-        BalanceTerms::from_account(credit_wh, advanced_wh, write_off_wh.into(), is_stopped)
-    }
-
-    /// Returns the balance of every driver, in the order of their numbers.
-    pub fn list_balances(&mut self) -> Result<Vec<Balance>, OfficeError> {
-        Ok(self.list_changed_balances(None)?.0)
-    }
-
-    /// Like [`Self::list_balances`], but it leaves out most of the balances that are as they were at `cursor`.
-    pub fn list_changed_balances(
-        &mut self,
-        cursor: Option<&BalanceCursor>,
-    ) -> Result<(Vec<Balance>, BalanceCursor), OfficeError> {
-        let stranded = Replacements::new(self.office).list_stranded_credit()?;
-        self.office.catch_up_books()?;
-        let Office { books, registry, .. } = &*self.office;
-        let in_doubt_wh: HashMap<_, _> =
-            stranded.iter().map(|credit| ((credit.driver, credit.charger), credit.in_doubt_wh)).collect();
-        let debtors = books
-            .states
-            .iter()
-            .flat_map(|state| state.get_advances().list_debts().map(|(driver, _)| (driver, state.get_log())));
-        let late_debtors = books.late_debt_changes.keys().copied().filter(|key| key.1.to_index() < books.states.len());
-        let debtors = BTreeSet::from_iter(debtors.chain(late_debtors));
-        let accounts =
-            in_doubt_wh.keys().chain(&debtors).chain(books.accepted_sales.keys()).chain(books.compensations_wh.keys());
-        let volatile_drivers = Vec::from_iter(accounts.chain(books.late_debt_changes.keys()).map(|account| account.0));
-        let mut drivers = match cursor {
-            None => Vec::from_iter(registry.members.keys().copied()),
-            Some(cursor) => {
-                let posted = books.flows.revisions.iter().filter(|(_, revision)| **revision > cursor.revision);
-                let recorded = registry.changed_drivers[cursor.change_count..].iter();
-                posted
-                    .map(|(driver, _)| driver)
-                    .chain(recorded)
-                    .chain(&volatile_drivers)
-                    .chain(&cursor.volatile_drivers)
-                    .copied()
-                    .collect()
-            }
-        };
-        drivers.sort_unstable();
-        drivers.dedup();
-        let mut balances =
-            Vec::from_iter(drivers.into_iter().filter_map(|driver| self.find_balance(driver, &in_doubt_wh)));
-        for (driver, charger) in debtors {
-            self.office.run_waiting_reads();
-            let Ok(index) = balances.binary_search_by_key(&driver, |balance| balance.driver) else { continue };
-            let terms = self.assess_account(driver, charger);
-            balances[index].debt_wh += terms.advanced_wh;
-            balances[index].forgiven_wh += terms.forgiven_wh;
-        }
-        Ok((
-            balances,
-            BalanceCursor { change_count: registry.changed_drivers.len(), revision: books.revision, volatile_drivers },
-        ))
-    }
-
-    /// Returns the balance of an enrolled driver, without debts.
-    fn find_balance(&self, driver: DriverId, in_doubt_wh: &HashMap<(DriverId, ChargerId), i64>) -> Option<Balance> {
-        self.office.run_waiting_reads();
-        let (member, positions) = (self.office.registry.members.get(&driver)?, CreditPositions::new(self.office));
-        let mut balance = Balance { driver, granted_wh: positions.sum_granted_wh(driver), ..Balance::default() };
-        for charger in positions.list_chargers_of(driver) {
-            let mut position = positions.get_position(driver, charger);
-            let written_off_wh = if member.is_closed {
-                position.sum_credit_wh().max(0)
-            } else {
-                in_doubt_wh.get(&(driver, charger)).copied().unwrap_or(0)
-            };
-            position.cancel_credit(written_off_wh);
-            balance.granted_wh += position.surplus_wh + position.redeemed_wh;
-            balance.spent_wh += position.outflow.spent_wh + position.late_wh;
-            balance.escrow_wh += position.escrow_wh;
-            balance.in_transit_wh += position.in_transit_wh;
-            balance.written_off_wh += written_off_wh;
-        }
-        Some(balance)
-    }
-
-    /// Returns each driver's credit at `charger`, in escrow or on its way there.
-    pub fn list_credit_at(&mut self, charger: ChargerId) -> Result<Vec<(DriverId, i64)>, OfficeError> {
-        self.office.get_registry()?;
-        self.office.catch_up_books()?;
-        let get_credit =
-            |driver| (driver, CreditPositions::new(self.office).get_position(driver, charger).sum_credit_wh());
-        Ok(CreditPositions::new(self.office)
-            .list_drivers_at(charger)
-            .into_iter()
-            .map(get_credit)
-            .filter(|&(_, credit_wh)| credit_wh != 0)
-            .collect())
     }
 }

@@ -58,7 +58,7 @@ pub use index::ledger_facts::LedgerFacts;
 pub use index::ledger_time::LedgerClock;
 pub use index::records::RecordIndex;
 pub use index::sale_dates::MisdatedSales;
-pub use index::session_index::{Postings, SessionIndex};
+pub use index::session_index::{LedgerSlice, Postings, SessionIndex};
 pub use parties::audit_log::{AuditLog, AuditRecord};
 pub use parties::import::{CsvImporter, ImportSummary};
 pub use parties::invitations::{InvitationRow, Invitations};

@@ -127,8 +127,13 @@ impl Replica {
     /// read all that the node holds. Returns `false` if the archive is damaged. In a log that is not applied, the replay may end
     /// earlier, at a citation that the node lacks.
     pub fn replay_final_entries(&self, state: &mut LogState, visit: impl FnMut(AppliedEntry)) -> bool {
+        self.replay_final_prefix(state, u32::MAX, visit)
+    }
+
+    /// Like [`Self::replay_final_entries`], for the entries below `end`.
+    pub fn replay_final_prefix(&self, state: &mut LogState, end: u32, visit: impl FnMut(AppliedEntry)) -> bool {
         let Some(log) = self.logs.get(state.get_log().to_index()) else { return true };
-        let length = log.get_processed();
+        let length = log.get_processed().min(end);
         match Replayer::new(self).advance_state(state, log.get_chain(), (length, length), visit) {
             Ok(()) => state.get_length() >= length,
             Err(rejection) => log.get_accounts().is_none() && matches!(rejection, Rejection::Pending(_)),

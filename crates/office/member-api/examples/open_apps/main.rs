@@ -31,7 +31,8 @@ use self::server::Server;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(600);
+/// One app in this many has a payment to collect while the office books the sessions.
+const EARLY_PAYMENT_STRIDE: usize = 10;
 
 #[derive(Parser)]
 struct Arguments {
@@ -46,6 +47,9 @@ struct Arguments {
     /// The payments in each imported file. Contacts wait for the import of a file
     #[arg(long, default_value_t = 40_000)]
     file_row_count: usize,
+    /// After this many seconds of the delivery, print the results and fail
+    #[arg(long, default_value_t = 600)]
+    delivery_timeout_s: u64,
     /// Fetch the whole account in every poll, as the app of release 0.2.0 does
     #[arg(long)]
     no_revisions: bool,
@@ -55,13 +59,22 @@ fn leak_value<T>(value: T) -> &'static T {
     Box::leak(Box::new(value))
 }
 
+fn build_payments<'a>(prefix: &str, drivers: impl Iterator<Item = &'a DriverId>) -> ImportPayments {
+    let rows = String::from_iter(drivers.map(|driver| format!("{prefix}-{driver},M{driver},50.00\n")));
+    let bytes = format!("reference,member_id,amount\n{rows}").into();
+    ImportPayments(InputFile { name: "bank.csv".into(), canonical_path: None, modification_time: None, bytes })
+}
+
 fn main() -> Result<()> {
-    let Arguments { directory, executable, app_count, contact_count, file_row_count, no_revisions } =
+    let Arguments { directory, executable, app_count, contact_count, file_row_count, delivery_timeout_s, no_revisions } =
         Arguments::parse();
     rlimit::increase_nofile_limit(u64::MAX)?;
     let chargers_directory = server::copy_office(&directory, &["genesis", "secure", "data"])?;
     let chargers = leak_value(Chargers::open(chargers_directory.path())?);
-    let (server, connector) = Server::start(&executable, &directory)?;
+    ensure!(app_count <= chargers.member_count, "app_count={app_count} exceeds member_count={}", chargers.member_count);
+    let drivers = Vec::from_iter((0..app_count).map(|index| DriverId(index * (chargers.member_count / app_count))));
+    let early_payments = build_payments("EARLY", drivers.iter().step_by(EARLY_PAYMENT_STRIDE));
+    let (server, connector) = Server::start(&executable, &directory, early_payments)?;
     let (connector, measurements) = (leak_value(connector), leak_value(Measurements::default()));
     let runtime = tokio::runtime::Runtime::new()?;
     let begin_phase = |name| {
@@ -70,9 +83,7 @@ fn main() -> Result<()> {
     };
     let sleep_until = |end: Instant| std::thread::sleep(end.saturating_duration_since(Instant::now()));
 
-    ensure!(app_count <= chargers.member_count, "app_count={app_count} exceeds member_count={}", chargers.member_count);
     let (start, end) = (Instant::now(), begin_phase("booking"));
-    let drivers = Vec::from_iter((0..app_count).map(|index| DriverId(index * (chargers.member_count / app_count))));
     for (index, &driver) in (0..).zip(&drivers) {
         let start = Instant::now() + POLL_INTERVAL * index / app_count;
         runtime.spawn(App::new(driver, chargers, !no_revisions).run(start, connector, measurements));
@@ -87,19 +98,14 @@ fn main() -> Result<()> {
     sleep_until(begin_phase("steady") - POLL_INTERVAL / 2);
 
     begin_phase("import");
-    let rows = Vec::from_iter(drivers.iter().map(|driver| format!("LOAD-{driver},M{driver},50.00\n")));
     let start = Instant::now();
-    for rows in rows.chunks(file_row_count) {
-        let bytes = format!("reference,member_id,amount\n{}", rows.concat()).into();
-        server.client.call(
-            Actor::Shell,
-            ImportPayments(InputFile { name: "bank.csv".into(), canonical_path: None, modification_time: None, bytes }),
-        )?;
+    for drivers in drivers.chunks(file_row_count) {
+        server.client.call(Actor::Shell, build_payments("LOAD", drivers.iter()))?;
     }
     let (import_duration, end) = (start.elapsed(), begin_phase("delivery"));
     let (client, (sender, delivery)) = (OfficeClient { directory: server.client.directory.clone() }, channel());
     std::thread::spawn(move || sender.send(client.call(Actor::Shell, DeliverPayments)));
-    let delivery = delivery.recv_timeout(DELIVERY_TIMEOUT);
+    let delivery = delivery.recv_timeout(Duration::from_secs(delivery_timeout_s));
     let delivery_duration = start.elapsed() - import_duration;
     sleep_until(end);
 

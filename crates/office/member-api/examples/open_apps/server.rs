@@ -6,7 +6,8 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cowbridge_office_service::{OfficeClient, OfficeDirectory};
+use cowbridge_office_service::imports::ImportPayments;
+use cowbridge_office_service::{Actor, Execute, OfficeClient, OfficeDirectory, OfficeService};
 use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -32,11 +33,13 @@ pub fn copy_office(source: &Path, entries: &[&str]) -> Result<TempDir> {
 }
 
 impl Server {
-    /// Returns when the server accepts apps, which is also when its first round of duties begins.
-    pub fn start(executable: &Path, source: &Path) -> Result<(Self, Connector)> {
+    /// Imports `payments` before the start. Returns when the server accepts apps, which is also when its first round of
+    /// duties begins.
+    pub fn start(executable: &Path, source: &Path, payments: ImportPayments) -> Result<(Self, Connector)> {
         let (directory, key) = (copy_office(source, &["."])?, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?);
         let certificate = CertificateParams::new([HOST.into()])?.self_signed(&key)?;
         let path = directory.path().to_owned();
+        OfficeService::open(OfficeDirectory::new(path.clone()))?.call(Actor::Shell, payments)?;
         fs::create_dir(path.join("app"))?;
         let (chain, key) = (certificate.pem(), key.serialize_pem());
         for (file, text) in

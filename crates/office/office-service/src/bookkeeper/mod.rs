@@ -1,6 +1,7 @@
 //! The office together with its database. Whatever needs both of them is decided here.
 
 mod accounts;
+mod backlog;
 mod disputes;
 mod phones;
 mod records;
@@ -20,6 +21,7 @@ use cowbridge_treasury::{
 };
 
 pub use self::accounts::AccountChange;
+use self::backlog::BacklogStage;
 pub use self::retirement::{MemberCredit, RetirementCause, RetirementNotice};
 pub use self::scheduler::OfficeHandle;
 pub(crate) use self::scheduler::{Scheduler, Worker};
@@ -49,6 +51,8 @@ struct IndexPosition {
     unstored_records: Arc<[RecordNumber]>,
     /// `None` until a refresh has compared every balance.
     balance_cursor: Option<Arc<BalanceCursor>>,
+    /// `None` unless a refresh in slices is under way.
+    backlog_stage: Option<BacklogStage>,
 }
 
 impl Bookkeeper {
@@ -56,6 +60,9 @@ impl Bookkeeper {
         let (office, progress, position) = (OfficeHandle::new(office), treasury.progress.clone(), Default::default());
         let mut books = Self { office, treasury, progress, mirror: None, position, refresh_problem: None };
         books.load_database(time)?;
+        if BalanceIndex::new(&books.treasury).is_refresh_partial()? {
+            books.begin_slices();
+        }
         Ok(books)
     }
 

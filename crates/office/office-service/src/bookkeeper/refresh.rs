@@ -6,78 +6,77 @@ use std::sync::Arc;
 use cowbridge_office::{Balances, CreditPositions, LateSales, OfficeError, Replacements};
 use cowbridge_protocol::{ChargerId, DriverId};
 use cowbridge_treasury::{
-    BalanceIndex, ChargerIndex, Disputes, ForgivenDebts, LateSaleIndex, LedgerClock, MissingCredit, Payouts, Positions,
-    Result, Retirements, SessionIndex, SurplusCredit, Tenures, TreasuryError,
+    BalanceIndex, ChargerIndex, Disputes, ForgivenDebts, LateSaleIndex, LedgerClock, LedgerSlice, MissingCredit,
+    Payouts, Positions, Postings, Result, Retirements, SessionIndex, SurplusCredit, Tenures, TreasuryError,
 };
 
-use super::{Bookkeeper, OfficeHandle};
+use super::Bookkeeper;
 
-/// What runs while a refresh works on the treasury alone.
-#[derive(Clone, Copy)]
-enum ConcurrentWork {
-    Reads,
-    ReadsAndContacts,
-}
-
-impl ConcurrentWork {
-    fn lend_office<T>(self, office: &mut OfficeHandle, run: impl FnOnce() -> T) -> T {
-        match self {
-            Self::Reads => office.run_with_concurrent_reads(run),
-            Self::ReadsAndContacts => office.lend_to_contacts(run),
-        }
-    }
-}
-
+#[derive(Clone)]
 struct LedgerSurplus {
     replaced_wh: BTreeMap<(DriverId, ChargerId), i64>,
     excess_grants_wh: BTreeMap<DriverId, i64>,
+}
+
+/// What a refresh books after its sessions. It describes the ledger of the balances, which the next contact can extend.
+#[derive(Clone)]
+pub(super) struct LateAmounts {
+    debts_wh: BTreeMap<(DriverId, ChargerId), i64>,
+    surplus: Option<LedgerSurplus>,
 }
 
 impl Bookkeeper {
     /// Brings the database up to the office's final ledger. If the office is behind its rollback guard, the figures
     /// stay as they were, and the error is also stored for reports to show.
     pub fn refresh(&mut self, time: i64) -> Result<()> {
-        self.run_refresh(ConcurrentWork::Reads, time)
-    }
-
-    /// Like [`Self::refresh`], but contacts run while sessions are valued and stored. The office can therefore be ahead
-    /// of the database afterwards, so the transaction must base no decision on it.
-    pub(crate) fn refresh_during_contacts(&mut self, time: i64) -> Result<()> {
-        self.run_refresh(ConcurrentWork::ReadsAndContacts, time)
-    }
-
-    fn run_refresh(&mut self, work: ConcurrentWork, time: i64) -> Result<()> {
         let result = self.run_atomically(false, |books| {
-            books.store_records(time)?;
-            books.refresh_chargers(time)?;
-            Tenures::new(&books.treasury).apply_records(&books.office)?;
-            cowbridge_treasury::SaleTermIndex::new(&books.treasury)
-                .apply_host_payouts(books.office.get_node().get_replica().get_directory(), time)?;
-            Payouts::new(&books.treasury).withhold_unpaid_payouts(time)?;
-            books.store_late_entries()?;
-            SessionIndex::new(&books.treasury).book_late_closes(time)?;
-            books.load_retirements()?;
-            books.load_compensations()?;
-            books.refresh_balances(time)?;
-            cowbridge_treasury::VoucherBooks::new(&books.treasury).book_redemptions(&books.office, time)?;
-            SessionIndex::new(&books.treasury).book_late_sales(time)?;
-            // These must describe the ledger of the balances and the sessions, which the next contact can extend.
-            let late_debts_wh = LateSales::new(&mut books.office).list_late_debts_wh();
-            let surplus = books.find_ledger_surplus();
-            books.refresh_sessions(work, time)?;
-            Tenures::new(&books.treasury).mark_doubtful_estimates()?;
-            SessionIndex::new(&books.treasury).book_late_debts(late_debts_wh, time)?;
-            surplus.map_or(Ok(()), |surplus| books.store_surplus_credit(surplus))?;
-            ForgivenDebts::new(&books.treasury).book_forgiven_debts(time)?;
-            work.lend_office(&mut books.office, || Positions::new(&books.treasury).update_positions(time))?;
-            LateSaleIndex::new(&books.treasury).delete_final_sales()?;
-            books.mirror_ledger(time)?;
-            BalanceIndex::new(&books.treasury).store_refresh_time(time)
+            books.refresh_terms(time)?;
+            let late_amounts = books.refresh_credit(time)?;
+            let postings = books.read_sessions(None, time)?;
+            let Self { office, treasury, .. } = books;
+            office.run_with_concurrent_reads(|| SessionIndex::new(treasury).store_postings(postings, time))?;
+            books.finish_refresh(late_amounts, time)
         });
         if let Err(TreasuryError::Office(error)) = &result {
             self.refresh_problem = Some(error.to_string());
         }
         result
+    }
+
+    /// The first stage of a refresh: what balances depend on, and the hosts and rates of sessions.
+    pub(super) fn refresh_terms(&mut self, time: i64) -> Result<()> {
+        self.store_records(time)?;
+        self.refresh_chargers(time)?;
+        Tenures::new(&self.treasury).apply_records(&self.office)?;
+        cowbridge_treasury::SaleTermIndex::new(&self.treasury)
+            .apply_host_payouts(self.office.get_node().get_replica().get_directory(), time)?;
+        Payouts::new(&self.treasury).withhold_unpaid_payouts(time)?;
+        self.store_late_entries()?;
+        SessionIndex::new(&self.treasury).book_late_closes(time)?;
+        self.load_retirements()?;
+        self.load_compensations()
+    }
+
+    /// The second stage: the balances, and the credit from which sessions are valued.
+    pub(super) fn refresh_credit(&mut self, time: i64) -> Result<LateAmounts> {
+        self.refresh_balances(time)?;
+        cowbridge_treasury::VoucherBooks::new(&self.treasury).book_redemptions(&self.office, time)?;
+        SessionIndex::new(&self.treasury).book_late_sales(time)?;
+        let debts_wh = LateSales::new(&mut self.office).list_late_debts_wh();
+        Ok(LateAmounts { debts_wh, surplus: self.find_ledger_surplus() })
+    }
+
+    /// The last stage, which follows the sessions.
+    pub(super) fn finish_refresh(&mut self, LateAmounts { debts_wh, surplus }: LateAmounts, time: i64) -> Result<()> {
+        Tenures::new(&self.treasury).mark_doubtful_estimates()?;
+        SessionIndex::new(&self.treasury).book_late_debts(debts_wh, time)?;
+        surplus.map_or(Ok(()), |surplus| self.store_surplus_credit(surplus))?;
+        ForgivenDebts::new(&self.treasury).book_forgiven_debts(time)?;
+        self.update_positions(time)?;
+        LateSaleIndex::new(&self.treasury).delete_final_sales()?;
+        self.mirror_ledger(time)?;
+        self.position.backlog_stage = None;
+        BalanceIndex::new(&self.treasury).store_refresh_time(time)
     }
 
     /// Like [`Self::refresh`], for work that needs the office's records but not its ledger.
@@ -95,11 +94,12 @@ impl Bookkeeper {
         LedgerClock::new(&self.treasury).store_ledger_time(&self.office, time)
     }
 
-    fn refresh_balances(&mut self, time: i64) -> Result<()> {
+    /// Stores up to `max_count` balances that may have changed. Returns whether it has deferred others.
+    pub(super) fn store_changed_balances(&mut self, max_count: Option<usize>, time: i64) -> Result<bool> {
         let Self { office, treasury, position, progress, .. } = self;
         let (index, (balances, cursor)) = (
             BalanceIndex::new(treasury),
-            Balances::new(office).list_changed_balances(position.balance_cursor.as_deref())?,
+            Balances::new(office).list_changed_balances(position.balance_cursor.as_deref(), max_count)?,
         );
         for balance in progress.track("updating balances", balances) {
             office.run_waiting_reads();
@@ -110,11 +110,16 @@ impl Bookkeeper {
             }
             index.store_balance(balance)?;
         }
-        position.balance_cursor = Some(cursor.into());
+        Ok(position.balance_cursor.insert(cursor.into()).has_deferred_drivers())
+    }
+
+    fn refresh_balances(&mut self, time: i64) -> Result<()> {
+        self.store_changed_balances(None, time)?;
+        let Self { office, treasury, .. } = self;
         if cfg!(debug_assertions) {
             for balance in Balances::new(office).list_balances()? {
                 assert_eq!(
-                    index.find_stored_balance(balance.driver)?,
+                    BalanceIndex::new(treasury).find_stored_balance(balance.driver)?,
                     Some(balance),
                     "the refresh has missed a change"
                 );
@@ -158,18 +163,13 @@ impl Bookkeeper {
         office.run_with_concurrent_reads(|| Positions::new(treasury).update_positions(time))
     }
 
-    fn refresh_sessions(&mut self, work: ConcurrentWork, time: i64) -> Result<()> {
+    /// Pass the result to [`SessionIndex::store_postings`] in the same transaction.
+    pub(super) fn read_sessions(&mut self, slice: Option<LedgerSlice>, time: i64) -> Result<Postings> {
         let Self { office, treasury, position, progress, .. } = self;
         let begin_log = |log_index: usize, log_count: usize| {
             office.run_waiting_reads();
             progress.set_progress("reading the ledger", log_index as u64, log_count as u64);
         };
-        let postings = SessionIndex::new(treasury).advance_cursors(
-            office,
-            Arc::make_mut(&mut position.states),
-            begin_log,
-            time,
-        )?;
-        work.lend_office(office, || SessionIndex::new(treasury).store_postings(postings, time))
+        SessionIndex::new(treasury).advance_cursors(office, Arc::make_mut(&mut position.states), slice, begin_log, time)
     }
 }

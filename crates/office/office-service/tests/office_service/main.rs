@@ -2,6 +2,7 @@ mod abandonments;
 mod allowance_plan;
 mod arrival_orders;
 mod audit_log;
+mod backlogs;
 mod balances;
 mod bank_histories;
 mod books;

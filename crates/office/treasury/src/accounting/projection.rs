@@ -58,6 +58,7 @@ impl<'a> Projections<'a> {
             Ok(())
         } else {
             Sales::new(self.treasury).book_sales(&sessions, &late_closes, time)?;
+            crate::Payouts::new(self.treasury).accrue_payouts(time)?;
             Positions::new(self.treasury).update_positions(time)
         }
     }

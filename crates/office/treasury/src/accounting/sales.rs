@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::accounting::hosts::Hosts;
 use crate::accounting::position::PositionInputs;
 use crate::accounting::position_inputs::InputReader;
-use crate::{Account, Journal, Payouts, Positions, Result, Treasury};
+use crate::{Account, Journal, Positions, Result, Treasury};
 
 /// A payment, with its close if that is final.
 #[derive(Clone, Copy, Deserialize)]
@@ -281,12 +281,12 @@ impl<'a> Sales<'a> {
     }
 
     /// Books new `sessions`, which are sorted by charger and sequence, and the closes of sessions booked earlier.
+    /// Call [`crate::Payouts::accrue_payouts`] afterwards.
     pub fn book_sales(self, sessions: &[Session], late_closes: &[Session], time: i64) -> Result<()> {
         crate::Tenures::new(self.treasury).estimate_positions(sessions, time)?;
         Hosts::new(self.treasury).attribute_sales(sessions, late_closes)?;
         self.value_sales(sessions, late_closes, time)?;
-        crate::SaleTermIndex::new(self.treasury).book_sales(sessions, late_closes)?;
-        Payouts::new(self.treasury).accrue_payouts(time)
+        crate::SaleTermIndex::new(self.treasury).book_sales(sessions, late_closes)
     }
 
     pub(super) fn value_sales(self, sessions: &[Session], late_closes: &[Session], time: i64) -> Result<()> {

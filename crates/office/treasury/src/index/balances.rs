@@ -83,7 +83,17 @@ impl<'a> BalanceIndex<'a> {
     }
 
     pub fn store_refresh_time(self, time: i64) -> Result<()> {
-        self.treasury.execute("UPDATE status SET refresh_time = ?, problem = NULL", [time]).map(drop)
+        let sql = "UPDATE status SET refresh_time = ?, problem = NULL, is_refresh_partial = 0";
+        self.treasury.execute(sql, [time]).map(drop)
+    }
+
+    /// Notes that balances can be ahead of sessions until [`Self::store_refresh_time`].
+    pub fn mark_partial_refresh(self) -> Result<()> {
+        self.treasury.execute("UPDATE status SET is_refresh_partial = 1", []).map(drop)
+    }
+
+    pub fn is_refresh_partial(self) -> Result<bool> {
+        self.treasury.query_row("SELECT is_refresh_partial FROM status", [])
     }
 
     /// Reports show `problem` until the next refresh succeeds.

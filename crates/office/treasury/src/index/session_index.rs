@@ -12,7 +12,7 @@ use serde::Deserialize;
 use crate::accounting::money::Tariffs;
 use crate::accounting::sales::Session;
 use crate::index::sale_dates::DateChecker;
-use crate::{DAY_S, LateSaleIndex, Prices, Result, SaleTermIndex, Sales, Treasury};
+use crate::{DAY_S, LateSaleIndex, Payouts, Prices, Result, SaleTermIndex, Sales, Treasury};
 
 /// Bounds the rows that a wrong clock can add to the histogram.
 const MAX_LAG_HOURS: i64 = 30 * 24;
@@ -54,9 +54,23 @@ pub struct Postings {
     totals: BTreeMap<(ChargerId, u32), ChargerTotal>,
     debts_wh: BTreeMap<DriverId, i64>,
     lag_counts: BTreeMap<i64, u32>,
+    is_truncated: bool,
+}
+
+/// Limits the entries that [`SessionIndex::advance_cursors`] reads.
+#[derive(Clone, Copy)]
+pub struct LedgerSlice<'a> {
+    /// Indexed by charger. A log beyond it has the end 0.
+    pub log_ends: &'a [u32],
+    pub max_entry_count: u32,
 }
 
 impl Postings {
+    /// Returns whether the `max_entry_count` of a [`LedgerSlice`] has left out entries.
+    pub fn is_truncated(&self) -> bool {
+        self.is_truncated
+    }
+
     fn add_posting(
         &mut self,
         treasury: &Treasury,
@@ -144,6 +158,7 @@ impl<'a> SessionIndex<'a> {
         self,
         office: &Office,
         states: &mut Vec<Arc<LogState>>,
+        slice: Option<LedgerSlice>,
         begin_log: impl Fn(usize, usize),
         time: i64,
     ) -> Result<Postings> {
@@ -154,11 +169,16 @@ impl<'a> SessionIndex<'a> {
         let accepted_sales = LateSaleIndex::new(self.treasury).list_accepted_sales()?.into_iter();
         let accepted_sales: HashMap<_, _> = accepted_sales.map(|sale| ((sale.charger, sale.sequence), sale)).collect();
         states.extend(ChargerId::range(states.len() as u32..replica.count_logs()).map(|log| LogState::new(log).into()));
+        let mut remaining_count = slice.map_or(u32::MAX, |slice| slice.max_entry_count);
         for (charger, state) in ChargerId::enumerate(states) {
             let (cursor, mut result) = (cursors.get(&charger).copied().unwrap_or(0), Ok(()));
-            if replica.get_final_length(charger) == cursor {
+            let log_end = slice.map_or(u32::MAX, |slice| *slice.log_ends.get(charger.to_index()).unwrap_or(&0));
+            if replica.get_final_length(charger).min(log_end) == cursor {
                 continue;
             }
+            // After a start, `state` can be behind `cursor`. Its replay counts too.
+            let start = state.get_length();
+            let end = slice.map_or(log_end, |_| log_end.min(start.saturating_add(remaining_count)));
             begin_log(charger.to_index(), replica.count_logs() as usize);
             let charger_tariffs = replica.get_directory().get_charger_tariffs(charger);
             let (mut rates, resolve_terms) = (RateReader::new(replica, charger), charger_tariffs.resolve_terms());
@@ -171,7 +191,7 @@ impl<'a> SessionIndex<'a> {
                 }
                 SaleTermIndex::new(self.treasury).store_terms(charger, sequence, &resolve_terms(id, time))
             };
-            let is_replayed = replica.replay_final_entries(Arc::make_mut(state), |entry| {
+            let is_replayed = replica.replay_final_prefix(Arc::make_mut(state), end, |entry| {
                 let entry_time = start_time + 60 * i64::from(entry.state.get_minute());
                 let location = EntryLocation { charger, sequence: entry.sequence, time: entry_time };
                 let is_booked_as_late_sale = |posting: &Posting| match posting.kind {
@@ -194,10 +214,15 @@ impl<'a> SessionIndex<'a> {
                 }
             });
             result?;
-            if !is_replayed || state.get_length() < cursor {
+            postings.is_truncated = state.get_length() == end && end < log_end;
+            if !is_replayed || state.get_length() < cursor && !postings.is_truncated {
                 return Err(OfficeError::LedgerIncomplete { log_count: 1 }.into());
             }
-            self.treasury.execute("REPLACE INTO cursors VALUES (?, ?)", (charger, state.get_length()))?;
+            self.treasury.execute("REPLACE INTO cursors VALUES (?, ?)", (charger, state.get_length().max(cursor)))?;
+            if postings.is_truncated {
+                break;
+            }
+            remaining_count = remaining_count.saturating_sub(state.get_length() - start);
         }
         Ok(postings)
     }
@@ -261,6 +286,7 @@ impl<'a> SessionIndex<'a> {
         self.store_postings(postings, time)
     }
 
+    /// Payouts accrue over all chargers at once, so truncated `postings` leave that to their last slice.
     pub fn store_postings(self, postings: Postings, time: i64) -> Result<()> {
         for ((charger, tariff), total) in postings.totals {
             self.treasury.execute(
@@ -279,6 +305,7 @@ impl<'a> SessionIndex<'a> {
                 (time.div_euclid(DAY_S), lag_hours, session_count),
             )?;
         }
-        Sales::new(self.treasury).book_sales(&postings.sessions, &postings.late_closes, time)
+        Sales::new(self.treasury).book_sales(&postings.sessions, &postings.late_closes, time)?;
+        if postings.is_truncated { Ok(()) } else { Payouts::new(self.treasury).accrue_payouts(time) }
     }
 }

@@ -13,8 +13,8 @@ use super::shares::{Recipient, divide_funds};
 use crate::accounting::payments::{PaymentKind, compute_energy_wh};
 use crate::recovery::missing_credit::MISSING_RECORD;
 use crate::{
-    Account, Grants, HeldPayments, Journal, Payment, PhoneInvitationRow, PhoneInvitations, PhoneRow, PhoneState,
-    Phones, Prices, RestoreHold, RestorePhase, Result, Treasury,
+    Account, BalanceIndex, Grants, HeldPayments, Journal, Payment, PhoneInvitationRow, PhoneInvitations, PhoneRow,
+    PhoneState, Phones, Prices, RestoreHold, RestorePhase, Result, Treasury,
 };
 
 /// Stands for the grant of a payment that has joined a shared balance. No record has this number.
@@ -165,8 +165,12 @@ impl<'a> SharedBalances<'a> {
             .collect())
     }
 
+    /// No share is due while a backlog is booked, because the rest of it can change the phones' credit and debts.
     pub fn find_share(self, driver: DriverId, time: i64) -> Result<Option<Share>> {
         let Some(member_id) = Phones::new(self.treasury).find_member_id(driver)? else { return Ok(None) };
+        if BalanceIndex::new(self.treasury).is_refresh_partial()? {
+            return Ok(None);
+        }
         Ok(self.list_shares(&member_id, time)?.into_iter().find(|row| row.0 == driver).map(|row| row.1))
     }
 

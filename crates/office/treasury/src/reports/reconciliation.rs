@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::banking::{BalanceDifference, BankBalances};
 use crate::{
-    Account, AccountBalance, Auditor, Currency, DAY_S, Journal, MissingCredit, Periods, Prices, Result, Treasury,
+    Account, AccountBalance, Auditor, BalanceIndex, Currency, DAY_S, Journal, MissingCredit, Periods, Prices, Result,
+    Treasury,
 };
 
 /// An entry takes about three days to become final at the office.
@@ -134,6 +135,8 @@ pub enum Discrepancy {
 pub enum Caveat {
     #[error("the office's latest updates from its validators are {age_days} days old; let a phone bring newer ones")]
     StaleLedger { age_days: i64 },
+    #[error("the office has booked only part of a backlog of sessions, so nothing was checked; try again in a minute")]
+    PartialRefresh,
     #[error("{problem}")]
     IncompleteLedger { problem: String },
     #[error("{problem}")]
@@ -164,7 +167,7 @@ impl<'a> Reconciler<'a> {
     pub fn reconcile(self, period: Option<u32>, time: i64) -> Result<Reconciliation> {
         self.treasury.read_atomically(|| {
             let mut books = self.summarize_books(period, time)?;
-            if books.discrepancies.is_empty() {
+            if books.discrepancies.is_empty() && !books.caveats.contains(&Caveat::PartialRefresh) {
                 books.discrepancies = Auditor::new(self.treasury).check_rows(books.period)?;
                 books.is_balanced &= books.discrepancies.is_empty();
             }
@@ -203,7 +206,10 @@ impl<'a> Reconciler<'a> {
                 is_balanced: true,
             };
             if books.close_time.is_none() {
-                (books.discrepancies, books.caveats) = (self.list_discrepancies(&books)?, self.list_caveats(time)?);
+                books.caveats = self.list_caveats(time)?;
+                if !books.caveats.contains(&Caveat::PartialRefresh) {
+                    books.discrepancies = self.list_discrepancies(&books)?;
+                }
                 books.is_balanced = books.discrepancies.is_empty() && books.caveats.is_empty();
             }
             Ok(books)
@@ -277,6 +283,7 @@ impl<'a> Reconciler<'a> {
         let voucher_count = crate::VoucherReports::new(self.treasury).count_vouchers_in_doubt()?;
         let caveats = [
             (age_days > MAX_LEDGER_AGE_DAYS).then_some(Caveat::StaleLedger { age_days }),
+            BalanceIndex::new(self.treasury).is_refresh_partial()?.then_some(Caveat::PartialRefresh),
             problem.map(|problem| Caveat::IncompleteLedger { problem }),
             record_problem.map(|problem| Caveat::IncompleteRecords { problem }),
             (grant_count > 0).then_some(Caveat::UnmatchedGrants { grant_count }),

@@ -4,6 +4,8 @@
 ALTER TABLE status ADD COLUMN restore_day INTEGER;
 -- The last payment when the treasurer released the held ones in bulk. Each hold clears it.
 ALTER TABLE status ADD COLUMN released_payment_id INTEGER;
+-- Whether only some slices of a backlog are booked. Balances can then be ahead of sessions.
+ALTER TABLE status ADD COLUMN is_refresh_partial INTEGER NOT NULL DEFAULT 0;
 -- Version 4 released payments at `resume`, and finished waiting for their grants 7 days after the restore.
 UPDATE status SET released_payment_id = (SELECT coalesce(max(id), 0) FROM payments)
 WHERE held_payment_id IS NULL AND refresh_time > restore_time + 7 * 86400 AND NOT EXISTS (SELECT 1 FROM awaited_records);
