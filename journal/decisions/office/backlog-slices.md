@@ -37,7 +37,7 @@ A day's sessions of 400,000 members held the treasury's one writer for over a mi
 
 During the delivery, 6 of 3,090 collections timed out before, and 0 of 2,603 after. An earlier run of the old code with 160,000 members on ten cores booked in 47 s, with a poll p99 of 82 ms and 17 of 177 contacts timed out.
 
-With 400,000 members and 40,000 apps only the new code ran, once, and missed both targets: 703 s, and timeouts of 1.3% of polls, 6.2% of collections and 21% of contacts. The first sessions were committed 295 s after the start, and the next 760,000 took 233 s. The cause of those 295 s is not known, because the run was not profiled. Candidates are the load of the machine, and the 40,000 first answers: each scans all logs, and the booking thread runs them between its steps. Run it on an idle machine first.
+With 400,000 members and 40,000 apps only the new code ran, once, and missed both targets: 703 s, and timeouts of 1.3% of polls, 6.2% of collections and 21% of contacts. The first sessions were committed 295 s after the start, and the next 760,000 took 233 s. That run was not profiled. A second one, at a load average of 60 and stopped after about a minute, committed its first sessions within that minute, so the machine's load explains much of the 295 s. It then booked about 40,000 sessions in roughly 10 s, against 18,000 a second without apps and slices. Its largest symbol, with 14% of the office's CPU time, was an unnamed closure, probably the scan of all logs in each answer. Measure on an idle machine first.
 
 ## What the tests found
 
