@@ -66,4 +66,4 @@ Three limits remain. A charger that is never idle installs nothing. In a set of 
 
 **A rolling upgrade from 0.2.0.** `tests/robustness/rolling_upgrade.py`, with six chargers and ten phones, on seeds 11 to 15: all 7,408 purchases were served in full and became final. 1,678 were between different releases, and 24 had to be repeated because a restart cut the contact. Its first run found that `office validators publish` gave no echo rule to a valley whose set stayed the same.
 
-**A rolling upgrade from 0.4.0, by phone.** With `--by-phone`, five chargers keep the real package of 0.4.0 and get a delta of 14.9 MB between stripped development builds. The office, and the charger whose sessions stay open, take packages: that charger is never idle. On seeds 1 and 2, all 3,844 purchases were served in full and became final; 1,737 were between different releases, and 11 were repeated after a restart. After the activation, each old package started the carried build again on stores of format 4.
+**A rolling upgrade from 0.4.0, by phone.** With `--by-phone`, five chargers keep the real package of 0.4.0 and get a delta of 14.9 MB between stripped development builds. The office, and the charger whose sessions stay open, take packages: that charger is never idle. On seeds 1 to 6, all 10,785 purchases were served in full and became final; 4,892 were between different releases, and 19 were repeated after a restart. After the activation, each old package started the carried build again on stores of format 4.

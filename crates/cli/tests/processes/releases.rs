@@ -59,10 +59,9 @@ fn stores_of_every_release_open_and_go_on() {
     let entries = fs::read_dir(ARCHIVE_DIRECTORY).unwrap();
     let paths = entries.map(|entry| entry.unwrap().path().display().to_string());
     // Those with a suffix have tests of their own, here and in `tests/upgrade`.
-    let archives = Vec::from_iter(
-        paths.filter(|path| !path.ends_with("-unfinished.tar.gz") && !path.ends_with("-left-behind.tar.gz")),
-    );
-    assert!(!archives.is_empty());
+    let archives = Vec::from_iter(paths.filter(|path| !path[ARCHIVE_DIRECTORY.len()..].contains('-')));
+    let own_archive = format!("{ARCHIVE_DIRECTORY}/{}.tar.gz", env!("CARGO_PKG_VERSION"));
+    assert!(archives.contains(&own_archive), "run scripts/record-release to write archive={own_archive}");
     archives.iter().for_each(|archive| assert_release_opens(archive));
 }
 
