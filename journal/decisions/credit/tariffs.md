@@ -70,7 +70,9 @@ It is still open. The lie gains the difference between two rates' shares of the 
 | An 8-bit MAC of the rate, under a key of the wallet and the office | 1 | Any driver could frame a host with a wrong one, and a charger could omit it as for a phone of release 0.4.0 |
 | Pay each debit at the charger's lowest share | 0 | The lie gains nothing, but an honest host with a rate of 0.25 gets 0.125 by night |
 | Check the entry's time | 0 | A tampered charger can hold its entries back until the night, and no entry names the connector |
-| The receipt signs the rate, and a false one convicts | 0 | The best. It changes the wire format and the evidence, but no ledger format, so it can follow in any release. The evidence needs the block's earlier selections, and a mistake there convicts an honest charger |
+| The receipt signs the rate, and a false one convicts | 0 | We first took this for the best. But the receipt follows the payment, so a tampered charger signs the rate that it logs. The phone can detect that, but has no proof. A phone of release 0.4.0 cannot decode such a receipt |
+| The charger signs the quote | 0 | A link names no quote, so a driver could frame a host with the quote of an aborted purchase |
+| The driver signs each payment with its rate | 64 | The only option here that proves the agreed rate. Far over the limit |
 
 ## Losses, and sales that change their host
 
