@@ -50,7 +50,7 @@
 
 **Symptom.** With 16 kB free, at a charger with 900 pending sales, the phone was debited and reported a storage error, at each retry too.
 
-**Cause.** The fix in [`receipted-entries.md`](gossip.md#a-phone-had-the-receipt-but-could-not-deliver-its-entry) appends up to half of a window before the receipt. Its error ended the contact, and the partial append kept the space.
+**Cause.** The fix in ["A phone had the receipt, but could not deliver its entry"](gossip.md#a-phone-had-the-receipt-but-could-not-deliver-its-entry) appends up to half of a window before the receipt. Its error ended the contact, and the partial append kept the space.
 
 **Fix.** A failed append is undone. On a full disk the phone empties the files of its relay cache and tries again. If the entries do not fit, or leave no room for
 the receipt, it stores the receipt without them. The entries of earlier receipts are never given up, and any other error still ends the contact.

@@ -331,7 +331,7 @@ Rejected: repaying when a top-up names the charger. The wallet never names it, a
 
 **Cause.** Every key record counted as a theft.
 
-**Fix.** The record of a key that the wallet asks for says so ([`lost-lock-out-record.md`](restore.md#a-restore-turned-a-wallets-lock-out-into-a-clerks-decision)), and such a key forgives nothing. A clerk's block or replacement covers all keys since the previous one, with one limit. `replace-phone` with the current key confirms the change. The app says to report a theft.
+**Fix.** The record of a key that the wallet asks for says so (["A restore turned a wallet's lock-out into a clerk's decision"](restore.md#a-restore-turned-a-wallets-lock-out-into-a-clerks-decision)), and such a key forgives nothing. A clerk's block or replacement covers all keys since the previous one, with one limit. `replace-phone` with the current key confirms the change. The app says to report a theft.
 
 Rejected: marking the clerk's replacement by a block before it. Replacements that earlier releases have signed would then have stopped counting.
 

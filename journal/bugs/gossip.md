@@ -121,7 +121,7 @@ that reported a lag, and the lag counts accepted entries, so it is 0 just when f
 **Tests.** `old_data.rs` in the harness, with a seeded test of random holes and visitors. Its grants are derived from the cache's limit.
 
 **Cost.** Two new messages and a summary extension, which earlier releases skip. No stored format changes. One run each, seed 11, both with scaled caches,
-together with the changes of [`public-records.md`](gossip.md#a-charger-held-entries-that-it-never-finalized) and [`receipted-entries.md`](gossip.md#a-phone-had-the-receipt-but-could-not-deliver-its-entry):
+together with the changes of ["A charger held entries that it never finalized"](gossip.md#a-charger-held-entries-that-it-never-finalized) and ["A phone had the receipt, but could not deliver its entry"](gossip.md#a-phone-had-the-receipt-but-could-not-deliver-its-entry):
 
 | Workload | Finality before, p50 / p99 | After | Bytes per contact before, up / down | After |
 | --- | --- | --- | --- | --- |
@@ -169,7 +169,7 @@ Receipts that an account report reissues to a restored wallet come without entri
 **Tests.** `receipted_entries.rs` in the harness.
 
 **Cost.** One more sync on the phone before a receipt, a new file, and one message that earlier releases skip. The phone may hold some of those entries already.
-[`old-data.md`](gossip.md#old-records-and-idle-logs-never-reached-a-charger) has the bytes: under 1% on `medium`. It is probably most of the 12% that a window of 42 kB loses, which was not measured by itself.
+["Old records and idle logs never reached a charger"](gossip.md#old-records-and-idle-logs-never-reached-a-charger) has the bytes: under 1% on `medium`. It is probably most of the 12% that a window of 42 kB loses, which was not measured by itself.
 
 ### Records stopped arriving after 4,096 epochs
 

@@ -112,7 +112,7 @@ An office takes newer commits only from an owner that it is, or is a copy of. De
 
 **How it showed.** The office delivered a payment while its clock was stepped, the step was reverted, and the office was restored on the same machine. It credited the payment again.
 
-**Cause.** A regression of [`snapshot-with-memory.md`](restore.md#a-snapshot-with-memory-reused-record-numbers): the lease file failed its check only while the step lasted. Afterwards it claimed that its epoch was the last.
+**Cause.** A regression of ["A snapshot with memory reused record numbers"](restore.md#a-snapshot-with-memory-reused-record-numbers): the lease file failed its check only while the step lasted. Afterwards it claimed that its epoch was the last.
 
 **Fix.** The first use that sees the step deletes the file. Truncating it would not do: a later confirmation would make it readable again.
 
@@ -160,7 +160,7 @@ rolled back, so it must either use a fresh random number for every batch, or cho
 
 ### A stopped mirror with a flipped bit was restored
 
-**Who found it.** An independent test of this round's fixes, by a model.
+**Who found it.** An independent test of recent fixes, by a model.
 
 **How it showed.** A payment of 100 kWh became one of 231 kWh. Release 0.3.0 refused the same damage.
 
@@ -340,7 +340,7 @@ Each has an expected failure in `known_issues_restores.rs`.
 
 ### One linked credit explained a whole lost payment file
 
-**Who found it.** An independent test of this round's fixes, by a model.
+**Who found it.** An independent test of recent fixes, by a model.
 
 **How it showed.** A lost file had paid a host 1000.00 and returned 250.00, in one debit. After `bank link`, `resume` and `confirm-payouts` passed, and the host was paid again.
 
@@ -415,7 +415,7 @@ Superseded by [No timeout decides a restore](../decisions/office/restore-without
 
 Superseded by [No timeout decides a restore](../decisions/office/restore-without-timeouts.md), which removes the cause.
 
-**Found by** a model that looked for the cause of [`reverted-clock-step.md`](restore.md#a-reverted-clock-step-revived-the-lease) elsewhere.
+**Found by** a model that looked for the cause of [a revived lease](restore.md#a-reverted-clock-step-revived-the-lease) elsewhere.
 
 **How it showed.** A restored office delivered a payment of its backup, and was restored from that backup again without a reboot. `resume` released the payment for a second grant.
 
@@ -607,7 +607,7 @@ Superseded by [No timeout decides a restore](../decisions/office/restore-without
 
 **Cause.** The top-up was divided by the old ledger, which lacked the debt, and nothing returned a repaid write-off.
 
-**Fix.** A top-up also avoids the chargers in the signed write-off, and whatever repays a forgiven advance is returned ([`top-up-repays-thiefs-advances.md`](credit.md#a-top-up-repaid-all-of-a-thiefs-advances)).
+**Fix.** A top-up also avoids the chargers in the signed write-off, and whatever repays a forgiven advance is returned (["A top-up repaid all of a thief's advances"](credit.md#a-top-up-repaid-all-of-a-thiefs-advances)).
 
 **Test.** `top_up_at_a_restored_office_repays_no_forgiven_advance` in `forgiveness.rs` of the office service.
 
@@ -701,7 +701,7 @@ between the two imports is then paid to the former host, but the contact that br
 
 **Superseded** by [tenures as ranges of log positions](../decisions/office/host-tenures.md).
 
-**Found by** a model's review of [`lost-host-change.md`](restore.md#a-repeated-change-of-host-paid-the-former-host).
+**Found by** a model's review of ["A repeated change of host paid the former host"](restore.md#a-repeated-change-of-host-paid-the-former-host).
 
 **How it showed.** A lost office had changed Dairy to Inn and back, so the restored one needed no import. A new change to Inn then got all 18.00 that had been earned since the first.
 

@@ -130,7 +130,7 @@ Trusting only dates would exclude a charger with a wrong clock for good.
 
 ### A log that waits for its first plan counted against healthy validators
 
-**Who found it.** An independent test of recent fixes, by a model. Both are regressions of [`successor-under-reported-validators.md`](validators.md#a-successor-started-under-validators-that-were-reported-destroyed).
+**Who found it.** An independent test of recent fixes, by a model. Both are regressions of ["A successor started under validators that were reported destroyed"](validators.md#a-successor-started-under-validators-that-were-reported-destroyed).
 
 **How it showed.** Two of four founders had orderly notices and kept running, so a new charger's log waited for a plan.
 
@@ -154,7 +154,7 @@ other charger is heard, it waits for `office retire --destroyed` or `office vali
 
 ### A destroyed validator counted as one that can stay
 
-**Who found it.** An independent test of recent fixes, by a model. It is a regression of [`retirements-wait-for-each-other.md`](validators.md#two-orderly-retirements-waited-for-each-other).
+**Who found it.** An independent test of recent fixes, by a model. It is a regression of ["Two orderly retirements waited for each other"](validators.md#two-orderly-retirements-waited-for-each-other).
 
 **How it showed.** A needed validator behind a closed road was retired two days after another was reported destroyed. Finality stopped.
 

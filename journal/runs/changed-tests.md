@@ -328,7 +328,7 @@ Under load, the allowance run failed in 3 of 6 runs of release 0.4.0. A deposit 
 | `random_outages` | Its exemption was wider than the rule, and is narrowed. It passes 200,000 seeds |
 | Other tests of books, restores and stations | Each changed amount follows from a stated rule. A test that waited for a timeout asserts the hold, then the same result after a release |
 | Harness tests of the formats; `app/tests` | As strict, or their behaviour is gone with wire version 2 |
-| Other bank tests | Judged from the authors' descriptions, not line by line |
+| Other bank tests | Judged from the descriptions of the changes, not line by line |
 
 The external load checker was adapted, and nobody else has read those changes. Of 15 runs, 13 had no violation. The other two showed a wallet bug that is fixed, a known issue with clocks, a late repayment and an error of the script.
 
@@ -348,7 +348,7 @@ The external load checker was adapted, and nobody else has read those changes. O
 
 ## With checkpoints, successor logs and the reserve
 
-Each was checked by someone who had not changed it.
+Each was checked by a model that had not changed it.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
@@ -366,7 +366,7 @@ Each was checked by someone who had not changed it.
 
 ## Sixth reading, of all changes after release 0.4.0
 
-Two reviewers who had changed none of these tests read them at commit 093aa4ed, and ran nothing. They found successors by name, so a stricter one may exist.
+Two models that had changed none of these tests read them at commit 093aa4ed, and ran nothing. They found successors by name, so a stricter one may exist.
 
 ### Checks that had become weaker
 

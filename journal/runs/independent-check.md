@@ -99,15 +99,15 @@ archiving. Of their 30 kills during a register's write, 11 fell between the slot
 4,096 entries that fill a page, so every damaged page indexed records; pages of blocks are damaged only in the harness
 test `damaged_block_or_index_page_is_repaired`.
 
-A reading of the changes from `7af2110` to `630dad5`, by someone who wrote none of them, found no fault. It noted that
+A reading of the changes from `7af2110` to `630dad5`, by a model that wrote none of them, found no fault. It noted that
 damage now costs more: one index page stands for 64 records or more, and the office gets them back only from its guard
 or from chargers.
 
-**Review of the test's correction**, by a reader who did not write it: the limit of 1,024 open sessions is a documented validity rule, so the old test demanded sales that a charger must refuse. The load, the faults and the other checks are unchanged, and only the one charger that keeps its sessions open may answer `OutOfService`.
+**Review of the test's correction**, by a model that did not write it: the limit of 1,024 open sessions is a documented validity rule, so the old test demanded sales that a charger must refuse. The load, the faults and the other checks are unchanged, and only the one charger that keeps its sessions open may answer `OutOfService`.
 
 ## A liveness fault with peripheral members
 
-A review of `9569f1f`, by someone who wrote none of it, found no safety fault and no crash, and one loss of liveness. It was
+A review of `9569f1f`, by a model that wrote none of it, found no safety fault and no crash, and one loss of liveness. It was
 fixed later. `tests/robustness` cannot detect it, because its six chargers have no wide quorum set.
 
 The statements of peripheral members count as relayed, and phones and chargers keep only the 128 newest of those
@@ -134,7 +134,7 @@ with the same counter is ignored. The charger still holds the first as that memb
 
 **Fixed afterwards.** A charger that lacks no entries and has finalized nothing for seven days now asks for its peripheral members with full priority (`stall.rs`). That changes nothing where no quorum set is wide, which is why it was chosen over a new eviction order. The price is a week's delay whenever such a quorum is needed. The case with 140 outer chargers is now a test, with a day per cycle; it fails if the timeout is a hundred times longer. The reused counter now yields its proof too; that has no test.
 
-**Review of that fix** (`da81162`), by someone who wrote none of it: no safety fault and no crash. Seeds 601 and 602 do not
+**Review of that fix** (`da81162`), by a model that wrote none of it: no safety fault and no crash. Seeds 601 and 602 do not
 reach the timeout, since they have no peripheral members. The fix is partial. The case with 140 outer chargers was run for 30
 days, with one cycle per day, once per variation:
 
@@ -151,7 +151,7 @@ weekly, it never expires for another log that needs the peripheral members.
 
 ## Review of early archiving, stepped compaction and partial states
 
-The changes from `c01420d` to `ac6ef3c` were read by someone who wrote none of them. Six faults were reproduced in the
+The changes from `c01420d` to `ac6ef3c` were read by a model that wrote none of them. Six faults were reproduced in the
 harness and fixed. Each has a test that fails without its fix, and `tests/robustness` was not what found any of them.
 
 | | Fault | Fix |
@@ -260,7 +260,7 @@ it was not tried.
 
 ## Release 0.3.0
 
-Someone who wrote neither the product nor the earlier check reviewed the check, and added a third run, `test_lifecycle.py`.
+A model that wrote neither the product nor the earlier check reviewed the check, and added a third run, `test_lifecycle.py`.
 A charger is reported stolen, and keeps running and being visited. Another is killed and replaced through `charger install`.
 Both events fall between the other faults, and the office is killed during three attempts of each command. The successor then
 installs a carried release: it has three faults before its trial, one after a sale during it, and an empty data directory after it.

@@ -14,7 +14,7 @@ statement may be. A claim keeps its witness when later digests omit it.
 
 The third needs no cunning: any validator that keeps voting does it. The earlier tests had one log.
 
-## Options for the lead
+## Options for an echo that leads its vote
 
 | Option | Verdict |
 | --- | --- |

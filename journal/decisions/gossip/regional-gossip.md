@@ -115,7 +115,7 @@ three periods of ten days. Empty cells are within an hour of the first column.
   still failed. A trace of that log then showed that the flooder planned the right entries, and no phone got them. The
   tampered link resends statements uncoded, so the turn overflowed and lost its segments. The flooder was withholding its
   flood by accident, and only receipts leaked it. It now sends its segments first, and both seeds pass. **That repairs
-  the adversary, not the product,** and a reviewer judged it less strict: a real charger can still release its own log
+  the adversary, not the product,** and a model's review judged it less strict: a real charger can still release its own log
   as slowly as it likes, and `check` then finds ledgers that differ in that log at any fixed end. Honest logs were equal.
 - **The simulator** read a journal that it had discarded, which took a charger out of service.
 

@@ -37,7 +37,7 @@ valid again, and one written-off grant that stopped everyone's delivery. Going t
 | Hold all old payments for 7 days after `resume` | Rejected. A payment of the day of the restore looks old too, so every restore would stop a week's credit. They wait only while the lease or a gap in the numbers shows missing records. |
 | Count a payment that is imported after `resume` as new | Wrong for a dated one: the first bank file after an early `resume` was delivered again (30 kWh for 20), even while records were known to be missing. Its date now counts whenever it is imported, unless the lease shows that nothing is missing. |
 | Count an undated payment that is entered after `resume` as new | Wrong: the treasurer enters the lost ones the same way, and a test credited 10 kWh twice. On a new machine it was also wrong for one entered before `resume`. Such a payment has no known age, so it waits for its grant, for `release-payments` or for 7 days. Three tests relied on the old rule, and now release the payment or date it. |
-| Hold only what the lost office has had a day to deliver | Built, for 7 days and only where no lease shows the last record. A payment of that age whose phone brings no grant has probably been delivered. Those of the day of the restore were not held at first: see [`early-resume.md`](../../bugs/restore.md#payments-after-an-early-resume). |
+| Hold only what the lost office has had a day to deliver | Built, for 7 days and only where no lease shows the last record. A payment of that age whose phone brings no grant has probably been delivered. Those of the day of the restore were not held at first: see ["Payments after an early `resume`"](../../bugs/restore.md#payments-after-an-early-resume). |
 | Book a second grant as a make-good | Removed. A signed grant cannot be withdrawn, but the books can charge it to its member as they do a chargeback, so each franc still buys energy once. |
 | Match a late payment to a written-off grant of equal energy | Rejected: the member may have paid that amount twice. The payment waits for the treasurer. |
 | Skip a fixed range of statement numbers | Not enough: two restores of one backup both issued 2,000,001. Only the clock tells them apart, so numbers continue from it. |

@@ -27,7 +27,7 @@ We first saw only the first two. The third is the likeliest in practice, because
 | Continue the epoch if the guard's inode, change time and boot ID are unchanged | A file system snapshot restores all three |
 | **A random epoch, continued under a lease in shared memory** | Chosen |
 
-The lease is a file in `/dev/shm` that holds a keyed hash of the next unused number. Each signature swaps it under a lock. No copy, backup or disk snapshot includes it, so it is as strong as state in the process, and it outlives the process. An office then begins one epoch per boot in which it signs. Every failure of the lease leads to a new epoch, which is safe. A snapshot of a virtual machine *with its memory* defeats the lease, as it would an epoch per start: see [`snapshot-with-memory.md`](../../bugs/restore.md#a-snapshot-with-memory-reused-record-numbers).
+The lease is a file in `/dev/shm` that holds a keyed hash of the next unused number. Each signature swaps it under a lock. No copy, backup or disk snapshot includes it, so it is as strong as state in the process, and it outlives the process. An office then begins one epoch per boot in which it signs. Every failure of the lease leads to a new epoch, which is safe. A snapshot of a virtual machine *with its memory* defeats the lease, as it would an epoch per start: see ["A snapshot with memory reused record numbers"](../../bugs/restore.md#a-snapshot-with-memory-reused-record-numbers).
 
 A side effect: a stale copy on the same machine sees in the lease that later records exist, and counts them as missing at once.
 

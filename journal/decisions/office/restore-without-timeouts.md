@@ -3,8 +3,8 @@
 **Decision.** After a restore without a mirror, a payment that may be from before it waits until its grant returns or the
 treasurer releases it. A grant matches by itself only if it has the payment's reference and amount. `RestorePhase` and
 `classify_payment` in the treasury's `recovery/phase.rs` are the whole rule. This supersedes the timeouts and inferences of
-[`restore-on-former-machine.md`](../../bugs/restore.md#a-restore-on-a-former-machine-awaited-no-grants), [`second-restore-on-one-machine.md`](../../bugs/restore.md#a-second-restore-on-one-machine-awaited-no-grants), [`restore-repeats-repayment.md`](../../bugs/restore.md#a-debt-was-repaid-twice-after-a-restore),
-[`price-difference-repays-debt.md`](../../bugs/restore.md#after-a-restore-a-difference-in-price-repaid-a-later-chargeback), [`price-difference-repays-surplus.md`](../../bugs/restore.md#after-a-restore-a-difference-in-price-repays-later-surplus-credit) and [`late-chargeback-repaid-twice.md`](../../bugs/restore.md#a-lost-chargeback-that-is-repeated-after-7-days-is-repaid-twice).
+["A restore on a former machine awaited no grants"](../../bugs/restore.md#a-restore-on-a-former-machine-awaited-no-grants), ["A second restore on one machine awaited no grants"](../../bugs/restore.md#a-second-restore-on-one-machine-awaited-no-grants), ["A debt was repaid twice after a restore"](../../bugs/restore.md#a-debt-was-repaid-twice-after-a-restore),
+["After a restore, a difference in price repaid a later chargeback"](../../bugs/restore.md#after-a-restore-a-difference-in-price-repaid-a-later-chargeback), ["After a restore, a difference in price repays later surplus credit"](../../bugs/restore.md#after-a-restore-a-difference-in-price-repays-later-surplus-credit) and ["A lost chargeback that is repeated after 7 days is repaid twice"](../../bugs/restore.md#a-lost-chargeback-that-is-repeated-after-7-days-is-repaid-twice).
 
 ## The problem
 

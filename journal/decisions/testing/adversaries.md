@@ -128,7 +128,7 @@ Seeds 0 to 10,001 at commit `6142611`, after the fixes above: 9,428 with progres
 - **2409.** The last entry of log 14 reached the other chargers only after hour 350 of 432, and was final at some of them by the end. Why it was so late was not traced.
 - **5593.** Entries 2 to 6 of a `garbage` charger's own log were accepted about 200 hours after most chargers had voted for them. Several chargers held a seventh entry that they could not vote for, so the likely cause is a voter that had those entries only without authorizations. Only the liar's log was late.
 
-**Review of the deadline for late transfers**, by a reader who did not write it: the test was wrong, because a liar chooses when an honest destination appends that entry. The replacement is as strict for everything else. It applies only if `equal_ledgers` alone fails and the ledgers agree up to such an entry, and it then demands every check after a second drain. It does not excuse the two failures above.
+**Review of the deadline for late transfers**, by a model that did not write it: the test was wrong, because a liar chooses when an honest destination appends that entry. The replacement is as strict for everything else. It applies only if `equal_ledgers` alone fails and the ledgers agree up to such an entry, and it then demands every check after a second drain. It does not excuse the two failures above.
 
 ## The causes of 2409 and 5593
 
@@ -141,7 +141,7 @@ Both seeds pass on their original traces. At commit `332c222`, seeds 30,000 to 3
 
 ## Review of the tests that changed with the new encodings
 
-By a reader who wrote none of the changes, for commits `7af2110` to `630dad5`.
+By a model that wrote none of the changes, for commits `7af2110` to `630dad5`.
 
 | Change | Verdict |
 | --- | --- |
@@ -155,13 +155,13 @@ By a reader who wrote none of the changes, for commits `7af2110` to `630dad5`.
 | The tampered flooder syncs once per contact; the garbler shifts a run instead of a record; the fuzzers send runs | The same attacks. The halved write budget makes a flood that stays within it half as large. |
 | `placement.rs`, `limit.rs`, `wire_vectors.rs` and the audit's fixtures | Only added cases and new arguments. |
 
-## The swarm after the second round
+## The swarm at 9569f1f
 
 Seeds 0 to 9,999 at commit `9569f1f`: no safety violation, progress checked on 9,427, and one failure. Seed 7238 ends with one charger holding the last two entries of log 7 as accepted but not final.
 
 Log 7 belongs to the charger that sends garbage. Sales end at hour 119, but its entries first reached a voter in usable form in steps: 17 of them at hour 262, and 19 at hour 327. The trace ends at hour 407. With 7 of 10 members needed and two of them lying, the step at hour 262 took 74 h to become final at that charger, and the last one had 80 h. So the ledgers were still converging on entries whose release a liar controls. No change to the product can bound that, and the test was left as it is: the seed still fails.
 
-`failed_write_gives_no_receipt_and_ends_the_process` now blocks the guard's pointer file instead of the staging file, which guards no longer use. Reviewed by someone who did not write the change: its assertions are the same, and the fault still fails every write of the guard.
+`failed_write_gives_no_receipt_and_ends_the_process` now blocks the guard's pointer file instead of the staging file, which guards no longer use. Reviewed by a model that did not write the change: its assertions are the same, and the fault still fails every write of the guard.
 
 ## The swarm after the third round
 
