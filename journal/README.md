@@ -191,3 +191,4 @@ Measurements and reviews.
 - [Runs at three and ten times the size](runs/ten-times-the-size.md)
 - [The large runs of release 0.5.0](runs/large-runs-0.5.0.md)
 - [Where the time goes at full size](runs/where-the-time-goes.md)
+- [Release 0.5.0 as a new user](runs/independent-check-0.5.0-guides.md)
