@@ -401,3 +401,7 @@ Two models that had changed none of these tests read them at commit 093aa4ed, an
 `repeated_restores.rs`, `lost_grants.rs`, the stations' `profiles.rs` and `faults.rs`, `rolling_upgrade.py`, the tests of the new index limit and of `MeterValueQuery`, the audit's agreement, completeness and convergence, and the browser tests. The successor of `concurrent_key_changes_leave_thief_reading.py` is too, but runs in one process and only under format 4.
 
 Not read: inline test modules, the audit's record and report, most of the testbed's source, and assertions that were both added and loosened after commit e6e34a5e.
+
+## The upgrade by phone
+
+The rehearsal failed once under load, with one purchase refused as `RateLimited` at the charger that closes no session. A slower installation means more purchases, and 64 open sessions per driver are the documented limit there. Its phones now stop buying at that charger before the limit, as they do where they lack credit. Every purchase must still be served in full.

@@ -30,6 +30,8 @@ STOP_KWH = 10
 PLAN = {"Upper": {"threshold": 4, "validators": CHARGERS, "innerQuorumSets": []}}
 # Covers a purchase, and what the wallet moves to its planned stops.
 MIN_CREDIT_WH = 60_000
+# A charger refuses a driver with this many open sessions, and OPEN_SESSION_CHARGER closes none.
+MAX_OPEN_SESSION_COUNT = 64
 # Only ends a run in which the reports never reach the office.
 MAX_ACTIVATION_ATTEMPT_COUNT = 50
 # Likewise, for a run in which a wave never ends.
@@ -65,13 +67,14 @@ class MixedDeployment(Deployment):
 
 
 class FundedPhone(Phone):
-    """Buys only where it has credit, so that no refusal is justified."""
+    """Buys only where it has credit and may open a session, so that no refusal is justified."""
 
     def __init__(self, deployment: MixedDeployment, name: str, seed: int) -> None:
         super().__init__(deployment, name, -1, seed)
         self.mixed_deployment = deployment
         self.credit_wh = dict.fromkeys(self.random.sample(CHARGERS, USUAL_CHARGER_COUNT), 0)
         self.unplanned_stops = [name for name in CHARGERS if name not in self.credit_wh]
+        self.open_session_count = 0
 
     def plug_in(self, server: str, *options: str) -> tuple[Any, bool]:
         # Waits for the end of a restart. A restart can still interrupt the contact.
@@ -81,18 +84,21 @@ class FundedPhone(Phone):
 
     def buy_energy(self, server: str) -> Purchase:
         purchase, get_release = super().buy_energy(server), self.mixed_deployment.get_release
+        if server == OPEN_SESSION_CHARGER:
+            self.open_session_count += purchase.attempt_count
         with self.deployment.transcript_lock:
             self.mixed_deployment.sale_counts[f"{get_release(self.name)} phone at {get_release(server)} charger"] += 1
         return purchase
 
     def run_step(self, chargers: list[str]) -> None:
         charger, draw = self.random.choice(list(self.credit_wh)), self.random.random()
+        may_open_session = charger != OPEN_SESSION_CHARGER or self.open_session_count < MAX_OPEN_SESSION_COUNT
         if self.credit_wh[charger] < MIN_CREDIT_WH:
             self.top_up(charger)
             top_up = next(item for item in reversed(self.history.top_ups) if item.driver == self.driver)
             assert top_up.answers, f"{top_up} has no answer"
             self.credit_wh[charger] += top_up.amount_wh
-        elif draw < 0.75:
+        elif draw < 0.75 and may_open_session:
             self.credit_wh[charger] -= self.buy_energy(charger).requested_wh
         elif draw < 0.95:
             self.plug_in(self.random.choice([*chargers, OFFICE, OFFICE, OFFICE]))

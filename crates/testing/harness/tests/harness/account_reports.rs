@@ -379,7 +379,7 @@ fn only_the_payer_sees_and_stops_a_session() {
     let mut anonymous = ScriptedPhone::connect(cooperative.founding, charger, DEFAULT_WINDOW_BYTES, 0).unwrap();
     let error =
         anonymous.exchange(charger, &[Message::AccountQuery(query.clone().into())]).map(drop).unwrap_err().to_string();
-    assert!(error.contains("no authenticated customer"), "{error}");
+    assert!(error.contains("message=AccountQuery is out of order or oversized in phase=Unauthenticated"), "{error}");
     assert_eq!(query_account(&mut cooperative, DriverId(1), query.clone()).sessions, []);
     assert_eq!(query_account(&mut cooperative, DriverId(0), AccountQuery::default()).sessions[0].progress, progress);
     assert_eq!(cooperative.machines[0].charger.list_stop_requests().count(), 0);
