@@ -184,6 +184,7 @@ Measurements and reviews.
 - [The baseline](runs/baseline.md)
 - [Existing tests that the fixes have changed](runs/changed-tests.md)
 - [Cluster runs of release 0.1.0 and its predecessors](runs/cluster-runs-0.1.0.md)
+- [Figures of earlier builds](runs/earlier-figures.md)
 - [Checking the promises from outside](runs/independent-check.md)
 - [The large runs of release 0.3.0](runs/release-runs.md)
 - [Can the tests fail?](runs/safeguard-removal.md)
