@@ -19,10 +19,22 @@ An accept under a digest implies an echo. So a charger that has lost a certified
 
 **Wrong guess.** "No quorum without it" seemed to cover all sets that differ. With the `diverse` style, 5 of 60 swarm seeds stalled: each charger is named by most others but not by itself, no single one is indispensable, and all waited for each other. Hence the blocking set, and the daily check assumes that every such member is waiting too.
 
-The daily check first ended a wait once the other members' claims formed a quorum. In seed 77,101 a liar's claims did so for good. Now only finality ends it. In seed 77,119 five checks took half of the drain, and the charger stopped voting two entries early. Now it takes three checks, ignores oversized sets such as a flood declares, and votes for at least 30 days. Such a valley still stalls three days longer than under release 0.4.0. So 1 of 60 new seeds of that swarm, 78,108, still misses the end of its drain: it has three changes of plan and such a stall, and was finalizing its last entry.
+The daily check first ended a wait once the other members' claims formed a quorum. In seed 77,101 a liar's claims did so for good. Now only finality ends it. In seed 77,119 five checks took half of the drain, and the charger stopped voting two entries early. Now it takes three checks, ignores oversized sets such as a flood declares, and votes for at least 30 days. Such a valley still stalls three days longer than under release 0.4.0.
+
+**Convicted validators.** In seed 78,108 a plan had four validators: one was convicted and silent, and one required a follower. The follower applied the valley on day 10.8, and the last entry missed the drain. Now it also applies a valley at once if no quorum lacks both it and the convicted members, there on day 5.3. Liars cannot convict an honest validator, so they cause this only as a blocking set. Rejected: applying every valley that one validator names, within a budget. A liar then fills that budget at each charger that it names.
+
+**Stopped logs.** The daily check ignored them, because a fork's echoes form a quorum on paper. So entries that the validators had accepted never became final once their log was retired or convicted. Release 0.4.0 finalizes them, and so does a charger that applies every valley, as it does by default up to 320 logs. Now votes and accepts count on a stopped log, and echoes do not. Without an echo rule, an entry that still lacks the charger's echo at the stop stays unaccepted, as after any stop. The stall makes that interval longer.
+
+**Open.** Of 420 new seeds, 91,000 to 91,119 and 92,000 to 92,299, five fail, with and without these two changes:
+
+| Seeds | Failure |
+| --- | --- |
+| 92,058, 92,163 | A validator withholds its votes and is not convicted. The required follower applies the valley after four and nine days |
+| 92,127 | An owner who requires a follower lacks the last entry. The follower never applies the valley |
+| 92,149, 92,194 | A charger that holds a valley as certified never convicts a forged debit there. The cause has not been traced |
 
 ## Costs
 
 - At 18,000 chargers a statement covers about an eighth of the valleys that its signer does not apply. The owner then waits for eight received statements on average. That is computed, not measured. With one valley per statement, 3 of 8 seeds of the swarm with distant valleys did not finish within their drain, which has about one visit a day.
 - A flood still makes every charger sign twelve statements a day, and fills the caches of relayed statements up to their bound.
-- A charger sees no statements on a certified valley, so it does not notice that validators there depend on it. Nor does a stopped log count in the daily check, because a liar's fork would then stall it on paper.
+- A charger sees no statements on a certified valley, so it does not notice that validators there depend on it.

@@ -152,14 +152,19 @@ impl Federation {
     }
 
     /// Returns whether the declared sets of a blocking set name this node, or leave no quorum without it whatever the
-    /// other members declare. Byzantine members alone cause neither unless they are a blocking set.
-    pub fn is_needed_by_members(&self) -> bool {
+    /// other members declare, with or without the `convicted` ones. Byzantine members alone cause neither unless they are
+    /// a blocking set.
+    pub fn is_needed_by_members(&self, convicted: &BTreeSet<NodeIndex>) -> bool {
         let Some(own_node) = self.own_node.filter(|_| self.list_naming_sets().next().is_some()) else { return false };
         let names_own_node =
             |node| self.get_declared_set(node).is_some_and(|set| set.collect_nodes().contains(&own_node));
         let members = BTreeSet::from_iter(self.members.iter().copied());
+        let is_in_every_quorum = |nodes: BTreeSet<NodeIndex>| {
+            !self.may_contain_quorum(&nodes - &[own_node].into()) && self.may_contain_quorum(nodes)
+        };
         self.find_blocking_lengths(|node| [u32::from(names_own_node(node))]) == [1]
-            || (!self.may_contain_quorum(&members - &[own_node].into()) && self.may_contain_quorum(members))
+            || (!convicted.is_empty() && is_in_every_quorum(&members - convicted))
+            || is_in_every_quorum(members)
     }
 
     /// Records the quorum set in the latest statement of `node`. Returns whether it differs from the previous one.

@@ -59,8 +59,11 @@ impl AwaitedVotes {
 }
 
 impl ConsensusContext<'_> {
-    /// Checks the targets once a day, and sets one for each further log that waits for the node.
+    /// Takes in new convictions. Checks the targets once a day, and sets one for each further log that waits for the node.
     pub fn update_awaited_votes(&mut self, time: i64) -> Result<(), NodeError> {
+        for committee in self.consensus.committees.list_committees_mut() {
+            committee.update_convicted_members(|id| self.evidence.find_conviction(id, self.replica).is_some());
+        }
         let old = &self.consensus.awaited_votes;
         if time.abs_diff(old.check_time) < CHECK_INTERVAL_S {
             return Ok(());
@@ -93,9 +96,12 @@ impl ConsensusContext<'_> {
                         Target { failed_check_count: target.failed_check_count + u32::from(has_failed), ..target }
                     };
                     let new_target = Some(Target { length: backed_length, failed_check_count: 0 }).filter(is_open);
-                    let target = old.targets.get(&id).copied().filter(is_open).map(count_check).or(new_target);
-                    // The echoes on a stopped log may never complete a quorum.
-                    targets.extend(target.filter(|_| !log.get_ballot().is_stopped()).map(|target| (id, target)));
+                    // A target from before a stop may have counted echoes.
+                    let max_length = if log.get_ballot().is_stopped() { backed_length } else { u32::MAX };
+                    let old_target = old.targets.get(&id).map(|&it| Target { length: it.length.min(max_length), ..it });
+                    let target = old_target.filter(is_open).map(count_check).or(new_target);
+                    // A seal can exclude accepted entries from finality.
+                    targets.extend(target.filter(|_| !log.get_ballot().is_sealed()).map(|target| (id, target)));
                 }
             }
         }
@@ -110,17 +116,23 @@ impl ConsensusContext<'_> {
 
     /// Returns the lengths that a quorum of any plan claims to have echoed or accepted. With `has_node`, this node backs
     /// all that it holds. So does each other member whose own set does not name it, because it may be waiting too.
+    ///
+    /// On a stopped log, votes count in place of echoes: the node cannot echo it, and its echoes may lie on two branches.
     fn find_backed_lengths(&self, committee: &Committee, batch: usize, has_node: bool) -> Lanes {
         let get_claimed = |id, phase| committee.get_claimed_lengths(id, phase, batch, self.replica);
         let held_lengths = self.replica.collect_lanes(committee.get_valley(), batch, Log::get_held);
+        let stop_flags =
+            self.replica.collect_lanes(committee.get_valley(), batch, |log| log.get_ballot().is_stopped().into());
+        let get_backed = |id| -> Lanes {
+            let [echoed, voted, accepted] =
+                [VotePhase::Echoed, VotePhase::Voted, VotePhase::Accepted].map(|phase| get_claimed(id, phase));
+            std::array::from_fn(|lane| {
+                accepted[lane].max(if stop_flags[lane] == 0 { echoed[lane] } else { voted[lane] })
+            })
+        };
         let find_lengths = |federation: &Federation| {
             let may_wait = |id| federation.get_declared_set(id).is_some_and(|set| !set.collect_nodes().contains(&id));
-            federation.find_slice_lengths(|id| match has_node && may_wait(id) {
-                true => held_lengths,
-                false => {
-                    combine_lanes(&get_claimed(id, VotePhase::Echoed), &get_claimed(id, VotePhase::Accepted), u32::max)
-                }
-            })
+            federation.find_slice_lengths(|id| if has_node && may_wait(id) { held_lengths } else { get_backed(id) })
         };
         let lengths = committee.get_succession().list_federations().map(find_lengths);
         lengths.fold(Lanes::default(), |longest, lengths| combine_lanes(&longest, &lengths, u32::max))

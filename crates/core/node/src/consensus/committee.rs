@@ -1,5 +1,6 @@
 //! The chargers whose statements decide the logs of one valley at this node.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -23,6 +24,8 @@ pub(crate) struct Committee {
     is_needed_by_members: bool,
     /// Likewise for [`Federation::is_named_by_member`].
     is_named_by_member: bool,
+    /// Updated only while `is_named_by_member` is set.
+    convicted_members: BTreeSet<ChargerId>,
     /// Those of all federations but this node, or none in a distant valley.
     members: Members,
     /// Stale while `has_unverified_statements` is set.
@@ -51,6 +54,7 @@ impl Committee {
             is_distant: replica.is_distant(valley),
             is_needed_by_members: false,
             is_named_by_member: false,
+            convicted_members: BTreeSet::new(),
             members: Members::new(valley),
             ceilings: Ceilings::default(),
             is_eager: false,
@@ -158,16 +162,32 @@ impl Committee {
 
     /// Returns whether the committee has gained a member.
     fn update_members(&mut self, replica: &Replica) -> bool {
+        self.update_need();
         let federation = &self.validators.get_succession().get_newest().federation;
         let mut ids = Vec::from_iter(self.validators.collect_members());
         ids.retain(|&id| Some(id) != federation.get_own_node() && !self.is_distant);
         let log_count = replica.get_directory().get_valleys().get_valley(self.valley).logs.len();
         self.has_unverified_statements = true;
-        self.is_needed_by_members =
-            !self.is_validator() && self.get_succession().list_federations().any(Federation::is_needed_by_members);
         self.is_named_by_member =
             !self.is_validator() && self.get_succession().list_federations().any(Federation::is_named_by_member);
         self.members.replace_members(&ids, |id| federation.is_non_core(id), log_count)
+    }
+
+    fn update_need(&mut self) {
+        let is_needed = |federation: &Federation| federation.is_needed_by_members(&self.convicted_members);
+        self.is_needed_by_members = !self.is_validator() && self.get_succession().list_federations().any(is_needed);
+    }
+
+    /// Notes the members that `is_convicted` selects. The others may have no quorum without this node.
+    pub(super) fn update_convicted_members(&mut self, is_convicted: impl Fn(ChargerId) -> bool) {
+        if !self.is_named_by_member {
+            return;
+        }
+        let convicted = BTreeSet::from_iter(self.list_members().map(|(id, _)| id).filter(|&id| is_convicted(id)));
+        if convicted != self.convicted_members {
+            self.convicted_members = convicted;
+            self.update_need();
+        }
     }
 
     /// Lists the members but this node, each with its latest statement that covers the valley.

@@ -7,6 +7,7 @@ use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, Founding};
 use cowbridge_node::Node;
 use cowbridge_node::ValleyState::{Applied, Certified};
+use cowbridge_office::ChargerLifecycle;
 use cowbridge_protocol::{ChargerId, DriverId, Scope, VotePhase};
 use cowbridge_storage::MemoryDisk;
 
@@ -23,7 +24,7 @@ const SELLER: ChargerId = ChargerId(6);
 const SELLER_VALLEY: u32 = 3;
 const DRIVER: DriverId = DriverId(0);
 
-fn require_charger(charger: ChargerId, planned_set: QuorumSet) -> QuorumSet {
+pub fn require_charger(charger: ChargerId, planned_set: QuorumSet) -> QuorumSet {
     QuorumSet { threshold: 2, validators: vec![charger], inner_sets: vec![planned_set] }
 }
 
@@ -137,6 +138,66 @@ fn two_chargers_that_wait_for_each_other_both_apply_the_valley() {
     cooperative.buy_energy(DRIVER, SELLER, 100).unwrap();
     (0..16).for_each(|_| cooperative.run_round(&list_chargers(1..9)));
     assert_eq!(count_final_payments(&cooperative, ChargerId(1), SELLER), 1);
+}
+
+/// Shows `branch_count` branches of the log of `origin` to validator 1. Two convict it.
+fn deliver_branches(cooperative: &mut Cooperative, origin: ChargerId, branch_count: u8) {
+    for variant in 0..branch_count {
+        let mut branch = Branch::new(&FOUNDING, origin);
+        branch.append_filler(1, variant);
+        get_node(cooperative, ChargerId(1)).receive_segments(&branch.encode()).unwrap();
+    }
+}
+
+/// Validator 0 is absent. The control has no evidence against it.
+#[test]
+fn charger_applies_a_valley_at_once_if_only_a_convicted_validator_could_replace_it() {
+    for (is_convicted, expected_valleys, expected_count) in [(false, vec![2], 0), (true, vec![2, 3], 1)] {
+        let (mut cooperative, chargers) = (create_cooperative(), list_chargers(1..9));
+        set_quorum_set(&mut cooperative, 3, SELLER_VALLEY, build_strict_set());
+        cooperative.buy_energy(DRIVER, SELLER, 100).unwrap();
+        cooperative.gossip_among(&chargers);
+        deliver_branches(&mut cooperative, ChargerId(0), 1 + u8::from(is_convicted));
+        (0..2).for_each(|_| cooperative.gossip_among(&chargers));
+        assert_eq!(list_applied_valleys(&cooperative), expected_valleys, "is_convicted={is_convicted}");
+        assert_eq!(count_final_payments(&cooperative, ChargerId(1), SELLER), expected_count);
+    }
+}
+
+#[test]
+fn liar_that_requires_a_charger_and_forks_its_log_makes_it_apply_no_valley() {
+    let (mut cooperative, liar) = (create_cooperative(), ChargerId(3));
+    cooperative.machines[liar].policy = build_strict_set().into();
+    cooperative.machines[liar].restart(0);
+    cooperative.gossip_among(&list_chargers(0..9));
+    deliver_branches(&mut cooperative, liar, 2);
+    for _ in 0..16 {
+        cooperative.buy_energy(DRIVER, SELLER, 100).unwrap();
+        cooperative.run_round(&[list_chargers(0..3), list_chargers(4..9)].concat());
+        assert_eq!(list_applied_valleys(&cooperative), [2]);
+    }
+    assert!(get_node(&mut cooperative, REQUIRED).get_evidence().contains_key(&liar));
+}
+
+/// Validator 0 fails after its echo. The others accept the sale, and then the office retires the seller.
+#[test]
+fn accepted_entry_of_a_stopped_log_becomes_final_by_a_required_charger() {
+    for max_applied_log_count in [FOUNDING.get_directory().list_chargers().count(), 0] {
+        let (mut cooperative, chargers) = (create_cooperative(), list_chargers(1..9));
+        set_budget(&mut cooperative, REQUIRED, max_applied_log_count);
+        set_quorum_set(&mut cooperative, 3, SELLER_VALLEY, build_strict_set());
+        cooperative.gossip_among(&list_chargers(0..9));
+        cooperative.buy_energy(DRIVER, SELLER, 100).unwrap();
+        [SELLER.0, 0, 1, 2, 1, 3].into_iter().for_each(|index| _ = cooperative.run_relay_contact(ChargerId(index)));
+        let status = get_node(&mut cooperative, ChargerId(3)).get_log_status(SELLER).unwrap();
+        assert!(status.accepted == status.held && status.finalized < status.held, "{status:?}");
+        ChargerLifecycle::new(&mut cooperative.office).retire_charger(SELLER, cooperative.time).unwrap();
+        cooperative.send_courier_to_office();
+        (0..16).for_each(|_| cooperative.run_round(&chargers));
+        assert!(get_node(&mut cooperative, REQUIRED).get_log_status(SELLER).unwrap().is_stopped);
+        let payment_count = count_final_payments(&cooperative, ChargerId(1), SELLER);
+        assert_eq!(payment_count, 1, "max_applied_log_count={max_applied_log_count}");
+    }
 }
 
 /// Returns a cooperative in which charger 9 requires [`DISTANT`] for valley 0, of which that has only certificates.

@@ -121,3 +121,23 @@ fn restart_applies_the_entries_that_cite_a_distant_log() {
 fn required_charger_votes_although_a_liar_claims_to_have_voted() {
     check_seeds(&[77_101, 77_119], |seed| draw_distant_replay(seed, true));
 }
+
+/// A convicted validator is silent, and one of the three others requires a follower.
+#[test]
+fn required_charger_votes_at_once_in_place_of_a_convicted_validator() {
+    check_seeds(&[78_108], |seed| draw_distant_replay(seed, true));
+}
+
+/// An open bug. A validator withholds its votes, which convicts nobody, and another one requires a follower.
+#[test]
+#[should_panic(expected = "sequence=9 of log=0 was final")]
+fn required_charger_replaces_a_silent_validator_within_the_drain() {
+    check_seeds(&[92_058], |seed| draw_distant_replay(seed, true));
+}
+
+/// An open bug. The charger holds the valley of a forged debit as certified until the end.
+#[test]
+#[should_panic(expected = "observer_id=C01 never received the proof against charger_id=C03")]
+fn invalid_entry_of_a_distant_valley_convicts_everywhere() {
+    check_seeds(&[92_149], |seed| draw_distant_replay(seed, true));
+}
