@@ -1,5 +1,6 @@
 //! Reads one driver's accounts and sessions from the [prefixes](super::LogPrefix) of the logs.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cowbridge_ledger::{Account, Citations, LogState, PostingKind, Transfer, find_payment};
@@ -54,11 +55,17 @@ pub enum ReportPurpose {
 /// Answers queries about one driver across all logs.
 pub struct AccountReporter<'a> {
     replica: &'a Replica,
+    scanned_log_count: Cell<usize>,
 }
 
 impl<'a> AccountReporter<'a> {
     pub fn new(replica: &'a Replica) -> Self {
-        Self { replica }
+        Self { replica, scanned_log_count: Cell::new(0) }
+    }
+
+    /// Returns how many logs [`Self::describe_accounts`] has searched for transfers.
+    pub fn get_scanned_log_count(&self) -> usize {
+        self.scanned_log_count.get()
     }
 
     fn describe_account(&self, driver: DriverId, state: &LogState) -> Option<AccountRow> {
@@ -269,7 +276,7 @@ impl<'a> AccountReporter<'a> {
     }
 
     /// See [`Node::describe_accounts`](crate::Node::describe_accounts).
-    pub(crate) fn describe_accounts(
+    pub fn describe_accounts(
         &self,
         driver: DriverId,
         mut logs: BTreeSet<ChargerId>,
@@ -280,6 +287,7 @@ impl<'a> AccountReporter<'a> {
         let mut transfers = BTreeMap::new();
         // This is the only scan of all logs. The other ones have neither a projected row nor an early transfer.
         let candidates = Vec::from_iter(ChargerId::enumerate(&self.replica.logs).filter(|(_, log)| {
+            self.scanned_log_count.update(|count| count + 1);
             log.content.get_notices().may_name_driver(driver) || !log.content.list_unchecked_transfers().is_empty()
         }));
         let notices =

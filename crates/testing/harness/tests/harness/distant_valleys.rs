@@ -14,7 +14,7 @@ use cowbridge_sync::{DEFAULT_WINDOW_BYTES, StatementCache, StatementPosition};
 const VALLEY_COUNT: u32 = 4;
 const VALLEY_SIZE: u32 = 9;
 /// The roster's sessions fill four windows a day.
-static LARGE: LazyLock<Founding> = LazyLock::new(|| build_founding(28_000.0));
+pub static LARGE: LazyLock<Founding> = LazyLock::new(|| build_founding(28_000.0));
 /// They fill two.
 static SMALL: LazyLock<Founding> = LazyLock::new(|| build_founding(14_000.0));
 /// Both are in the last valley, and follow only that in a large ledger.
@@ -45,7 +45,7 @@ fn build_founding(daily_sessions: f32) -> Founding {
     founding
 }
 
-fn create_cooperative(founding: &'static Founding) -> Cooperative {
+pub fn create_cooperative(founding: &'static Founding) -> Cooperative {
     let (mut cooperative, mut policy) = (Cooperative::new(founding), QuorumPolicy::from(build_set(0)));
     policy.valley_rules =
         (0..VALLEY_COUNT).map(|valley| (format!("valley-{valley}"), QuorumRule::new(build_set(valley)))).collect();

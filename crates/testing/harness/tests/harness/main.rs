@@ -35,6 +35,7 @@ mod isolation;
 mod key_pages;
 mod known_issues_agreement;
 mod known_issues_double_votes;
+mod known_issues_large_rosters;
 mod known_issues_snapshots;
 mod known_issues_storage;
 mod known_issues_tampering;
