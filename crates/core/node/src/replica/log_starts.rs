@@ -14,9 +14,12 @@ impl Replica {
         self.logs.get(log.to_index()).map_or(0, |log| log.entries.get_start_length())
     }
 
-    /// Returns whether the node has pruned or skipped nothing that a replay of `log` from its first entry may read.
+    /// Returns whether the node has pruned or skipped nothing that a replay of `log` from its first entry may read. That
+    /// includes the other logs of its valley, because a snapshot omits the transfers that `log` has taken in from them.
     pub fn has_whole_history(&self, log: ChargerId) -> bool {
-        self.get_start_length(log) == 0 && !self.has_sparse_records()
+        let valleys = self.directory.get_valleys();
+        let valley_logs = valleys.find_valley(log).into_iter().flat_map(|valley| &valleys.get_valley(valley).logs);
+        valley_logs.chain([&log]).all(|&id| self.get_start_length(id) == 0) && !self.has_sparse_records()
     }
 
     /// Returns whether log `id` could still name and recover each claim of its ballot without the hashes before

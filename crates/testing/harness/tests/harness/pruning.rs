@@ -14,8 +14,8 @@ use cowbridge_storage::{Disk, FaultKind, FaultTiming};
 use crate::disks::sign_filler_records_from;
 use crate::valley_snapshots::{
     LONG_LOG, NEWCOMER, REMOTE, ROUND_S, RUNNING, SELLER, SavedCooperative, TRANSFER_WH, catch_up, certify_snapshot,
-    create_history, deliver_certificates, empty_data_directory, encode_states, get_replica, get_valley, grant_credit,
-    restart_all_machines, restart_machine, spend_all_credit,
+    create_history, create_history_with_transfer, deliver_certificates, empty_data_directory, encode_states,
+    get_replica, get_valley, grant_credit, restart_all_machines, restart_machine, sell_sessions, spend_all_credit,
 };
 
 /// Every archive file is full, and the data directory exceeds it whatever the charger prunes.
@@ -196,6 +196,39 @@ fn evicted_accounts_of_applied_and_followed_logs_outlive_their_file() {
         machine.charger.get_node_mut().force_valley_state("valley-0", Some(ValleyState::Applied));
         catch_up(&mut cooperative, REMOTE);
     }
+}
+
+#[test]
+fn unpruned_log_that_cites_a_pruned_transfer_of_its_valley_is_promoted() {
+    let (mut cooperative, mut branch) = create_history_with_transfer(SELLER);
+    cooperative.buy_energy(DriverId(2), SELLER, 100).unwrap();
+    assert!(get_replica(&cooperative, SELLER).get_checked_state(SELLER).unwrap().has_passed_transfer(LONG_LOG, 0));
+    sell_sessions(&mut cooperative, SELLER, 2 * BLOCK_LENGTH);
+    cooperative.gossip_among(&RUNNING);
+    certify_snapshot(&mut cooperative, SELLER);
+    let office = &mut cooperative.office;
+    let mut watermark = office.describe_backup(office.get_node().get_replica(), cooperative.time);
+    (watermark.block_counts[SELLER], watermark.records) = (0, Default::default());
+    assert!(Watermarks::new(office).publish_watermark(watermark, cooperative.time).unwrap());
+    cooperative.send_courier_to_office();
+    fill_archives(&mut cooperative);
+    // It replaces the notice of the first transfer, so that only the archive has that one.
+    branch.append_transfer(DriverId(1), SELLER, TRANSFER_WH);
+    cooperative.machines[SELLER].charger.get_node_mut().receive_segments(&branch.encode()).unwrap();
+    cooperative.gossip_among(&RUNNING);
+
+    let machine = &mut cooperative.machines[REMOTE];
+    assert!(apply_budget(machine, SMALL_BUDGET_BYTES, cooperative.time));
+    let replica = machine.get_node().get_replica();
+    assert!(replica.get_start_length(SELLER) == 0 && replica.get_start_length(LONG_LOG) > 0);
+    assert!(!replica.has_sparse_records());
+    for state in [ValleyState::Followed, ValleyState::Applied] {
+        cooperative.machines[REMOTE].charger.get_node_mut().force_valley_state("valley-0", Some(state));
+        cooperative.gossip_among(&RUNNING);
+        let is_applied = get_replica(&cooperative, REMOTE).get_checked_state(SELLER).is_some();
+        assert_eq!(is_applied, state == ValleyState::Applied);
+    }
+    assert_readable(&mut cooperative.machines[REMOTE]);
 }
 
 #[test]

@@ -105,7 +105,7 @@ pub fn grant_credit(cooperative: &mut Cooperative, driver: DriverId, charger: Ch
     cooperative.phones[driver].apply_update(&update).unwrap();
 }
 
-fn sell_sessions(cooperative: &mut Cooperative, charger: ChargerId, session_count: u32) {
+pub fn sell_sessions(cooperative: &mut Cooperative, charger: ChargerId, session_count: u32) {
     for index in 0..session_count {
         cooperative.buy_energy(DriverId(index % 2), charger, 100).unwrap();
     }
@@ -114,6 +114,11 @@ fn sell_sessions(cooperative: &mut Cooperative, charger: ChargerId, session_coun
 /// Returns a cooperative in which the seller and the remote charger have sold for two blocks, each sale under a grant
 /// of its own, and in which the long log is final.
 pub fn create_history() -> Cooperative {
+    create_history_with_transfer(REMOTE).0
+}
+
+/// Like [`create_history`], with another `destination` of the long log's transfer. It also returns that log.
+pub fn create_history_with_transfer(destination: ChargerId) -> (Cooperative, Branch) {
     let mut cooperative = Cooperative::new(&FOUNDING);
     for index in 0..4 * BLOCK_LENGTH {
         let (driver, charger) = (DriverId(index / 2 % 2), [SELLER, REMOTE][index as usize % 2]);
@@ -124,7 +129,7 @@ pub fn create_history() -> Cooperative {
     (0..BLOCK_LENGTH).for_each(|_| grant_credit(&mut cooperative, DriverId(0), REMOTE, 100));
     cooperative.buy_energy(DriverId(0), REMOTE, 100).unwrap();
     let mut branch = Branch::new(&FOUNDING, LONG_LOG);
-    branch.append_transfer(DriverId(2), REMOTE, TRANSFER_WH);
+    branch.append_transfer(DriverId(2), destination, TRANSFER_WH);
     for length in [LONG_LENGTH / 2, LONG_LENGTH] {
         branch.append_filler(length - branch.get_length(), 0);
         for id in RUNNING {
@@ -135,7 +140,7 @@ pub fn create_history() -> Cooperative {
     }
     cooperative.send_courier_to_office();
     assert_eq!(get_replica(&cooperative, REMOTE).get_final_length(LONG_LOG), LONG_LENGTH);
-    cooperative
+    (cooperative, branch)
 }
 
 /// Lets five weeks pass, and then rounds until all running chargers hold a new snapshot of the valley of `log`.
