@@ -184,7 +184,8 @@ fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBa
             }
         });
         result?;
-        if !is_complete {
+        entry_count += u64::from(state.get_length() - start);
+        if !is_complete && !replica.is_next_citation_omitted(state) {
             return Err(io::Error::new(
                 ErrorKind::InvalidData,
                 format!(
@@ -193,7 +194,6 @@ fn write_ledger(replica: &Replica, output: &mut dyn Write, progress: &ProgressBa
                 ),
             ));
         }
-        entry_count += u64::from(state.get_length() - start);
         progress.set_position(entry_count);
     }
     writer.finish().map(|_| (entry_count, pruned_count))

@@ -140,6 +140,19 @@ impl Replica {
         }
     }
 
+    /// Returns whether the entry after `state` cites a record or a transfer that the node has pruned or never held. Only
+    /// a snapshot has it then, and a replay that ends there shows no damage.
+    pub fn is_next_citation_omitted(&self, mut state: LogState) -> bool {
+        let (chain, end) = (self.logs[state.get_log()].get_chain(), state.get_length() + 1);
+        match Replayer::new(self).advance_state(&mut state, chain, (end, end), |_| {}) {
+            Err(Rejection::Pending(Dependency::Record(number))) => self.is_sparse_record(number),
+            Err(Rejection::Pending(Dependency::Transfer { log, sequence })) => {
+                !(self.get_start_length(log)..self.limit_to_totals(log, self.get_final_length(log))).contains(&sequence)
+            }
+            _ => false,
+        }
+    }
+
     /// Returns whether the record, key or transfer that log `id` waits for has arrived, or `None` if it waits for none.
     fn has_awaited_citation(&self, id: ChargerId) -> Option<bool> {
         match self.logs[id].get_rejection() {
