@@ -1,10 +1,13 @@
 """The treasurer abandons logs whose validators are destroyed, on the command line and in the console."""
 
+import json
+import shutil
+import subprocess
 from urllib.parse import urljoin
 
 import pytest
 from console_page import confirm_preview, follow_links, log_in, submit_form
-from cooperative import STATION_PASSWORD, Cooperative
+from cooperative import ANY_PORT, STATION_PASSWORD, Cooperative
 from playwright.sync_api import Page
 from station import TIMEOUT_S, Station, deliver_energy
 
@@ -76,6 +79,52 @@ def test_credit_at_a_destroyed_charger_is_returned(cooperative: Cooperative, pag
         cooperative.run_office("make-good-all", "--reason=Flood")
     assert [row["amount_wh"] for row in cooperative.run_office("make-goods")] == [50_000]
     assert cooperative.run_office("make-good-all", "--reason=Flood")["compensated_wh"] == 0
+
+
+def test_awaited_validator_keeps_its_name_after_an_abandonment(cooperative: Cooperative) -> None:
+    cooperative.start_all()
+    cooperative.fund_phone()
+    cooperative.run_office("activate-format", "--force")
+    cooperative.run_office("abandon-log", "C1")
+    cooperative.spread_updates()
+    cooperative.plug_in("phone", "C0", "--kwh=20")
+    cooperative.plug_in("phone", "office")
+    cooperative.run_office("run-duties")
+    # Its exit code is 1, because the office has no mirror.
+    command = [cooperative.executable, "office", "--json", "alarms"]
+    alarms = json.loads(subprocess.run(command, cwd=cooperative.directory, capture_output=True).stdout)
+    assert alarms["valleys"][0]["oldest_entry"]["awaited_validators"] == ["C1", "C2", "C3"]
+
+
+def restart_office(cooperative: Cooperative) -> None:
+    """A restored office has no password file."""
+    cooperative.start_process("office", "office", "serve", f"--listen={ANY_PORT}", f"--console-listen={ANY_PORT}")
+    cooperative.addresses["office"] = cooperative.wait_for_event("office", '"address"')["address"]
+
+
+def test_office_opens_with_only_the_later_of_two_abandonments(cooperative: Cooperative) -> None:
+    cooperative.start_all()
+    cooperative.fund_phone()
+    cooperative.spread_updates()
+    cooperative.run_office("activate-format", "--force")
+    cooperative.run_office("backup", "backup")
+    cooperative.run_office("abandon-log", "C0")
+    cooperative.spread_updates()
+    cooperative.stop_process("office")
+    cooperative.write_file("passphrase", cooperative.run_command("office", "passphrase"))
+    shutil.rmtree(cooperative.directory / "office")
+    cooperative.run_office("restore", "backup", "--passphrase-file=passphrase")
+    restart_office(cooperative)
+    cooperative.carry_updates()
+    cooperative.run_office("resume")
+    cooperative.run_office("abandon-log", "C0", "--only-office")
+    cooperative.stop_process("office")
+    # The secure directory keeps only the records that the restored office has signed.
+    shutil.rmtree(cooperative.directory / "office/data")
+    restart_office(cooperative)
+    for _ in range(3):
+        cooperative.spread_updates()
+    assert cooperative.get_terms_wh() == [50_000, 0, 50_000, 0, 0]
 
 
 def test_station_meters_sessions_of_both_logs(cooperative: Cooperative) -> None:

@@ -14,6 +14,10 @@ impl OfficeDirectory {
         let unissued = directory.list_chargers().filter(|(_, info)| self.get_key_path(&info.key).exists());
         let roster = PlannerRoster::new(directory, Default::default());
         let mut founders = roster.list_chargers()[..directory.get_roster().list_chargers().count()].to_vec();
+        // The file has the founding names. While records are missing, a founder's last known log can have another.
+        for (founder, (_, info)) in founders.iter_mut().zip(directory.get_roster().list_chargers()) {
+            founder.id.clone_from(&info.name);
+        }
         cowbridge_scenario::insert_vacant_row(&mut founders);
         let path = Some(self.path.join(SLICES_FILE)).filter(|path| path.exists());
         let planned =

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use cowbridge_protocol::ChargerId;
+use cowbridge_protocol::{ChargerId, Directory};
 use cowbridge_scenario::DAY_S;
 use serde::{Deserialize, Serialize};
 
@@ -193,16 +193,20 @@ pub struct AlarmMonitor<'a> {
     office: &'a Office,
 }
 
+/// A validator votes under the index of its first log, which has another name once it is abandoned.
+fn format_current_name(directory: &Directory, id: ChargerId) -> String {
+    directory.format_charger(directory.find_current_log(id))
+}
+
 impl<'a> AlarmMonitor<'a> {
     pub fn new(office: &'a Office) -> Self {
         Self { office }
     }
 
     pub fn list_finality(self, time: i64) -> Vec<ValleyFinality> {
-        let get_name = |charger| self.office.node.get_replica().get_directory().format_charger(charger);
+        let directory = self.office.node.get_replica().get_directory();
         let (node, statuses) = (&self.office.node, ValidatorStatuses::new(self.office, []));
         let find_closed_road = |entry: &PendingEntry| {
-            let directory = node.get_replica().get_directory();
             let plan = node.find_succession(entry.log)?.find_plan(node.get_replica().get_final_plan(entry.log))?;
             let road = statuses.closed_roads.iter().find(|(_, valleys)| {
                 let is_behind = |id| directory.get_charger(id).is_some_and(|info| valleys.contains(&*info.valley));
@@ -215,11 +219,15 @@ impl<'a> AlarmMonitor<'a> {
             pending_entry_count: status.pending_entry_count,
             oldest_entry: status.oldest_entry.map(|entry| OldestEntry {
                 closed_road: find_closed_road(&entry),
-                charger: get_name(entry.log),
+                charger: directory.format_charger(entry.log),
                 sequence: entry.sequence,
                 age_s: (time - entry.arrival_time).max(0),
                 is_overdue: time - entry.arrival_time > self.office.monitor.get_typical_timeouts().get_finality_s(),
-                awaited_validators: entry.awaited_validators.into_iter().map(get_name).collect(),
+                awaited_validators: entry
+                    .awaited_validators
+                    .into_iter()
+                    .map(|id| format_current_name(directory, id))
+                    .collect(),
                 is_awaiting_first_plan: PendingLogs::new(self.office).is_pending(entry.log),
             }),
         };
@@ -257,7 +265,7 @@ impl<'a> AlarmMonitor<'a> {
             valleys.entry(valley).or_default().entry(cause).or_default().push(log);
         }
         let format_names =
-            |ids: &[ChargerId]| Vec::from_iter(ids.iter().map(|&id| directory.format_charger(id))).join(", ");
+            |ids: &[ChargerId]| Vec::from_iter(ids.iter().map(|&id| format_current_name(directory, id))).join(", ");
         let describe_logs = move |(cause, logs): (BlockCause, Vec<ChargerId>)| {
             let advice = match cause {
                 BlockCause::LostValidators(ids) => format!("their validators {} are lost. Run", format_names(&ids)),
@@ -306,7 +314,7 @@ impl<'a> AlarmMonitor<'a> {
                 && sets.is_weakened(&status, &|id| overdue.contains(&id))
                 && !sets.is_weakened(&status, &|id| absent.silent.contains(&id));
             is_threatened.then(|| {
-                let names = Vec::from_iter(overdue.iter().map(|&id| directory.format_charger(id))).join(", ");
+                let names = Vec::from_iter(overdue.iter().map(|&id| format_current_name(directory, id))).join(", ");
                 let message = format!(
                     "{} of the {} validators of {} owe votes, and have not been heard for over {} days: {names}",
                     overdue.len(),
