@@ -193,3 +193,4 @@ Measurements and reviews.
 - [The large runs of release 0.5.0](runs/large-runs-0.5.0.md)
 - [Where the time goes at full size](runs/where-the-time-goes.md)
 - [Release 0.5.0 as a new user](runs/independent-check-0.5.0-guides.md)
+- [Release 0.5.0: certificates, pruning and successor logs](runs/independent-check-0.5.0-ledger.md)
