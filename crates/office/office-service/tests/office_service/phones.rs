@@ -129,6 +129,22 @@ fn one_payment_is_shared_and_one_statement_itemizes_the_phones() {
 }
 
 #[test]
+fn statement_counts_the_credit_that_a_phone_has_collected_without_the_shared_balance() {
+    let mut cooperative = Cooperative::new(VAN_COUNT + 1);
+    cooperative.buy_credit(0, ChargerId(0), "A", "20.00");
+    add_vans(&mut cooperative, [None; VAN_COUNT]);
+    cooperative.import_payments("B,M0,70.00");
+    assert_eq!(collect_all_wh(&mut cooperative), [25_000, 75_000, 75_000]);
+    let correction = Correction { reference: "G".into(), reason: "outage".into() };
+    cooperative.call(MakeGood { member: format_key(1), amount_wh: 10_000, correction });
+    cooperative.call(ClosePeriod::default());
+    assert_eq!(collect_wh(&mut cooperative, 1), 10_000);
+    let list_drawn_minor =
+        |period| Vec::from_iter(cooperative.get_statement(0, period).phones.iter().map(|phone| phone.drawn_minor));
+    assert_eq!([Some(1), Some(2), None].map(list_drawn_minor), [[3_000; 3], [0, 400, 0], [3_000, 3_400, 3_000]]);
+}
+
+#[test]
 fn limit_bounds_the_grants_of_a_month_and_the_credit_of_an_idle_phone() {
     let mut cooperative = create_bakery([Some(4_000), Some(4_000), Some(0)]);
     cooperative.import_payments("A,M0,300.00");

@@ -13,7 +13,7 @@ pub struct PhoneSummary {
     pub driver: DriverId,
     pub name: String,
     pub monthly_limit_minor: Option<i64>,
-    /// From the shared balance.
+    /// From the shared balance, and from payments that the phone has collected whole.
     pub drawn_minor: i64,
     pub session_count: usize,
     pub energy_wh: i64,
@@ -64,6 +64,15 @@ fn describe_entry(kind: EntryKind) -> Option<&'static str> {
     }
 }
 
+/// Sums the payments that have a grant of their own: those from before the shared balance, at the desk, and make-goods.
+fn sum_collected_minor(treasury: &Treasury, driver: DriverId, first_period: u32, last_period: u32) -> Result<i64> {
+    // A closed period's sum must not change when a lost record returns, or a later period cancels a grant's write-off.
+    let sql = "SELECT coalesce(sum(value_minor), 0) FROM grants CROSS JOIN payments
+               ON payments.record = grants.record OR (match_key = 'RECORD-' || grants.record AND +void_period > ?3)
+               WHERE grants.driver = ?1 AND max(collect_period, grants.period) BETWEEN ?2 AND ?3";
+    treasury.query_row(sql, (driver, first_period, last_period))
+}
+
 /// `statement` is that of the member's own row, which has their first phone.
 pub(crate) fn add_phones(treasury: &Treasury, statement: &mut MemberStatement) -> Result<()> {
     let (first_period, last_period) =
@@ -93,7 +102,8 @@ pub(crate) fn add_phones(treasury: &Treasury, statement: &mut MemberStatement) -
             driver,
             name,
             monthly_limit_minor,
-            drawn_minor: -draws.map(|entry| entry.4).sum::<i64>(),
+            drawn_minor: sum_collected_minor(treasury, driver, first_period, last_period)?
+                - draws.map(|entry| entry.4).sum::<i64>(),
             session_count: new_sessions.len(),
             energy_wh: part.sessions.iter().map(|it| it.compute_energy_wh(it.spent_wh)).sum::<i64>()
                 - closes.iter().map(|it| it.compute_energy_wh(it.paid_wh)).sum::<i64>(),
