@@ -3,6 +3,7 @@
 import re
 import zipfile
 
+import pytest
 from console_page import expect_texts, follow_links, log_in, submit_form, wait_for_result
 from cooperative import Cooperative
 from playwright.sync_api import Page, expect
@@ -73,6 +74,18 @@ def test_labels_and_voucher_sheets_take_several_languages(cooperative: Cooperati
     cooperative.run_command(*labels, "--language-directory=office/languages")
     page = (cooperative.directory / "labels.html").read_text("utf-8")
     assert re.search(r'2\. Bezahlen</b>Auto anschliessen.*lang="rm"><b>2\. Pajar &lt;subit&gt;', page)
+
+
+@pytest.mark.parametrize(("value", "expected_kwh"), [("20", "50"), ("5", "12.5"), ("4.01", "10.02")])
+def test_voucher_sheet_has_no_decimals_that_read_as_thousands(
+    cooperative: Cooperative, value: str, expected_kwh: str
+) -> None:
+    cooperative.enable_app()
+    order = ["vouchers", "issue", "C0", "--seller=Shop", "--count=1", f"--value={value}", "--output=default.html"]
+    batch = cooperative.run_office(*order)["batch"]
+    cooperative.run_office("vouchers", "print", batch, "--language=en,de", "--output=two.html")
+    sheet = (cooperative.directory / "two.html").read_text("utf-8")
+    assert re.findall(r"([\d.,]+)\xa0kWh", sheet) == [expected_kwh, expected_kwh.replace(".", ",")]
 
 
 def test_console_sets_the_languages(cooperative: Cooperative, page: Page) -> None:

@@ -10,6 +10,12 @@ pub fn format_kwh(translator: &Translator, amount_wh: i64) -> String {
     translator.format_number(&format_decimal(amount_wh, 3)) + "\u{a0}kWh"
 }
 
+/// Rounds down to at most two decimals. Beside another language, three would read as a group of thousands.
+pub fn format_short_kwh(translator: &Translator, amount_wh: i64) -> String {
+    let decimal = format_decimal(amount_wh / 10, 2);
+    translator.format_number(decimal.trim_end_matches('0').trim_end_matches('.')) + "\u{a0}kWh"
+}
+
 /// The books have no currency until a price is set.
 pub fn format_money(translator: &Translator, amount_minor: i64, currency: Option<&Currency>) -> String {
     currency.map_or("–".into(), |currency| {

@@ -8,7 +8,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use qrcode::render::svg;
 use qrcode::{EcLevel, QrCode};
 
-use crate::translation::{format_kwh, format_money, render_translations};
+use crate::translation::{format_money, format_short_kwh, render_translations};
 
 /// A link with a full page needs about 70 modules, which are 0.6 mm each at this size.
 const STYLE: &str = "@page { margin: 10mm; } body { margin: 0; font: 10pt sans-serif; }
@@ -24,7 +24,7 @@ fn render_voucher(
     let image = QrCode::with_error_correction_level(&voucher.url, EcLevel::L)?.render::<svg::Color>().build();
     let render_value = |translator: &Translator| {
         let value = format_money(translator, voucher.value_minor, Some(&sheet.currency));
-        let energy = format_kwh(translator, voucher.amount_wh);
+        let energy = format_short_kwh(translator, voucher.amount_wh);
         let (before, after) = translator.split_message("sheet-credit", &[("energy", &energy)], "charger");
         html! {
             h1 { (translator.format_message("sheet-value", &[("value", &value)])) }
