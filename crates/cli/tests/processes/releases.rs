@@ -117,6 +117,14 @@ fn first_plan_after_the_activation_adds_an_echo_rule_to_an_unchanged_set() {
 }
 
 #[test]
+fn activation_reports_only_the_active_format() {
+    let cooperative = Cooperative::extract(&format!("{ARCHIVE_DIRECTORY}/0.1.0.tar.gz"));
+    let text = cooperative.run_command("office activate-format --force");
+    let format = &cooperative.run_json("office fleet")["newest_format"];
+    assert!(text.trim_end().ends_with(&format!("ledger format {format} is active.")), "{text}");
+}
+
+#[test]
 fn charger_without_a_report_holds_up_only_an_inactive_format() {
     let text = Cooperative::create().run_command("office fleet");
     assert!(text.contains("There is nothing to activate"), "{text}");

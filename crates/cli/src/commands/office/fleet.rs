@@ -41,14 +41,15 @@ pub fn run_command(client: &Client, command: Command) -> anyhow::Result<Output> 
                 format!("\n{}", status.format_progress(&format_time(status.change_time)))
             });
             let table = Table { columns, rows: report.chargers.iter().map(format_row).collect() };
-            let text = format!("{service_text}\n\n{}\n{}{key_text}", table.format_text(), format_activation(&report));
+            let activation_text = format_activation(&report, " There is nothing to activate.");
+            let text = format!("{service_text}\n\n{}\n{activation_text}{key_text}", table.format_text());
             let mut output = Output::new(&report, text);
             output.json["service_list"] = json!(items);
             output
         }
         Command::ActivateFormat { force } => {
             let report = client.call(ActivateFormat { is_forced: force })?;
-            Output::new(&report, format_activation(&report))
+            Output::new(&report, format_activation(&report, ""))
         }
     })
 }
@@ -67,13 +68,14 @@ fn format_row(row: &FleetRow) -> Vec<String> {
     ]
 }
 
-fn format_activation(report: &FleetReport) -> String {
+/// Ends with the next step, or with `final_text` if none remains.
+fn format_activation(report: &FleetReport, final_text: &str) -> String {
     let FleetReport { office_version, active_format, newest_format, chargers, .. } = report;
     let next_step = match chargers.iter().filter(|row| row.is_blocking_activation).count() {
-        _ if active_format > newest_format => "Upgrade the office".into(),
-        0 if active_format == newest_format => "There is nothing to activate".into(),
-        0 => format!("Every charger reads format {newest_format}: run `office activate-format`"),
-        count => format!("{count} chargers need an upgrade for format {newest_format}"),
+        _ if active_format > newest_format => " Upgrade the office.".into(),
+        0 if active_format == newest_format => final_text.into(),
+        0 => format!(" Every charger reads format {newest_format}: run `office activate-format`."),
+        count => format!(" {count} chargers need an upgrade for format {newest_format}."),
     };
-    format!("The office runs release {office_version}, and ledger format {active_format} is active. {next_step}.")
+    format!("The office runs release {office_version}, and ledger format {active_format} is active.{next_step}")
 }
