@@ -48,6 +48,13 @@ def test_refund_goes_to_the_payer_only_if_it_paid_the_unspent_credit(
     assert (PAYER_IBAN in create_payment_file(cooperative, "out.xml")) == is_desk_payment_spent
 
 
+def test_errors_advise_no_phone_for_a_closed_member(cooperative: Cooperative) -> None:
+    assert "office collect" in cooperative.get_office_error("block", "M1")
+    cooperative.run_office("close-account", "M1")
+    assert "has never had a phone, and so has no credit" in cooperative.get_office_error("refund", "M1")
+    assert "is closed" in cooperative.get_office_error("block", "M1")
+
+
 def test_statements_list_the_energy_of_a_session_across_a_close_once(cooperative: Cooperative) -> None:
     cooperative.start_all(has_station=True)
     cooperative.fund_phone()

@@ -100,6 +100,9 @@ fn explain_treasury_error(view: &View, error: &TreasuryError) -> Option<String> 
             explain(member, "has payments whose credit is not issued. Reverse them on the member's page first.")
         }
         TreasuryError::NoPhone(ref member) => explain(member, "has no phone yet. Invite the member to the app first."),
+        TreasuryError::NoCreditToRefund(ref member) => {
+            explain(member, "has never had a phone, and so has no credit. Refund a payment on the member's page.")
+        }
         TreasuryError::OtherPhone(ref member) => {
             explain(member, "already has another phone. Replace the phone instead.")
         }

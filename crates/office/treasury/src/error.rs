@@ -101,6 +101,8 @@ pub enum TreasuryError {
     UnknownMember(String),
     #[error("member={0:?} has no phone yet; run `office collect --member` with the phone's request")]
     NoPhone(String),
+    #[error("member={0:?} has never had a phone, and so has no credit; `office refund-payment` returns a payment")]
+    NoCreditToRefund(String),
     #[error("member={0:?} already has another phone; use `office replace-phone` or `office phones add`")]
     OtherPhone(String),
     #[error("this phone belongs to member={0:?}")]

@@ -57,7 +57,8 @@ impl Bookkeeper {
     pub fn describe_account(&mut self, member: &str, time: i64) -> Result<AccountChange> {
         self.refresh_if_complete(time)?;
         let drivers = Members::new(&self.treasury).list_drivers(member)?;
-        let &driver = drivers.first().ok_or_else(|| TreasuryError::NoPhone(member.into()))?;
+        let row = Members::new(&self.treasury).get_member(member)?;
+        let &driver = drivers.first().ok_or_else(|| row.build_no_phone_error(member))?;
         let (mut credit_wh, mut credit_minor) = (0, 0);
         for &driver in &drivers {
             if drivers.len() == 1 || !self.office.get_member(driver)?.is_closed {
@@ -65,12 +66,7 @@ impl Bookkeeper {
                 (credit_wh, credit_minor) = (credit_wh + credit.0, credit_minor + credit.1);
             }
         }
-        Ok(AccountChange {
-            driver,
-            name: Members::new(&self.treasury).get_member(member)?.name,
-            credit_wh,
-            credit_minor,
-        })
+        Ok(AccountChange { driver, name: row.name, credit_wh, credit_minor })
     }
 
     /// Fails while the office holds payments or closes of a closed account that are expected to be booked.

@@ -113,7 +113,11 @@ impl<'a> Reversals<'a> {
     /// A refund undoes an earlier forfeit, and a forfeit an unpaid refund.
     pub fn refund_account(self, member: &str, is_forfeited: bool) -> Result<Reversal> {
         let (Self { treasury, time }, positions) = (self, Positions::new(self.treasury));
-        let (driver, owner) = (Members::new(treasury).get_driver(member)?, Members::new(treasury).get_member(member)?);
+        let owner = Members::new(treasury).get_member(member)?;
+        if !owner.has_phone() {
+            return Err(TreasuryError::NoCreditToRefund(member.into()));
+        }
+        let driver = Members::new(treasury).get_driver(member)?;
         if !owner.is_closed {
             return Err(TreasuryError::NotClosed(member.into()));
         }

@@ -36,6 +36,11 @@ impl MemberRow {
         self.driver.is_some() || self.phone_count > 0
     }
 
+    /// A closed member can no longer enroll a phone. `key` is the text that has named the member.
+    pub fn build_no_phone_error(&self, key: &str) -> TreasuryError {
+        if self.is_closed { TreasuryError::AccountClosed(key.into()) } else { TreasuryError::NoPhone(key.into()) }
+    }
+
     /// Ignores case, punctuation and the order of the words.
     pub fn has_name(&self, name: &str) -> bool {
         let split_words = |name| -> BTreeSet<String> {
@@ -119,7 +124,7 @@ impl<'a> Members<'a> {
     pub fn get_driver(self, member: &str) -> Result<DriverId> {
         let row = self.get_member(member)?;
         if row.phone_count == 0 {
-            return row.driver.ok_or_else(|| TreasuryError::NoPhone(member.into()));
+            return row.driver.ok_or_else(|| row.build_no_phone_error(member));
         }
         let mut phones = Phones::new(self.treasury).list_phones(&row.format_key(), 0)?;
         phones.retain(|phone| phone.state != PhoneState::Closed);
