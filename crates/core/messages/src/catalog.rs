@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use fluent_bundle::FluentResource;
 use unic_langid::LanguageIdentifier;
+use unicode_normalization::UnicodeNormalization;
 
 use crate::{Translator, check_messages};
 
@@ -103,7 +104,8 @@ impl Catalog {
             languages.contains(tag.language.as_str()) || languages.contains(tag.to_string().as_str())
         };
         let has_name = |tag: &&str| {
-            self.build_translator(tag).format_message("language-name", &[]).to_lowercase() == text.to_lowercase()
+            let name = self.build_translator(tag).format_message("language-name", &[]);
+            name.to_lowercase().nfc().eq(text.to_lowercase().nfc())
         };
         let tag = text.parse().ok().filter(is_known).map(|tag| tag.to_string());
         // English precedes the files that fall back to its name.

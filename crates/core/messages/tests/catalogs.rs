@@ -35,6 +35,13 @@ fn formats_numbers_by_language_and_region() {
 }
 
 #[test]
+fn language_name_matches_with_composed_and_combining_accents() {
+    let catalog = read_catalog("es.ftl", "language-name = Espan\u{303}ol".as_bytes()).unwrap();
+    let names = ["Franc\u{327}ais", "FRANC\u{327}AIS", "Espa\u{f1}ol"];
+    assert_eq!(names.map(|name| catalog.parse_language(name).unwrap()), ["fr", "fr", "es"]);
+}
+
+#[test]
 fn a_file_overrides_messages_and_falls_back_for_the_others() {
     let catalog = read_catalog("DE.ftl", "\u{feff}column-date = Tag\r\n".as_bytes()).unwrap();
     let translator = catalog.build_translator("de-CH");
