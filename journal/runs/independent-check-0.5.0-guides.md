@@ -23,14 +23,19 @@ No amount was wrong, no file was misread, and no command crashed. These steps fa
 - A restore without a mirror loses the CSV mappings saved since the backup, so the same bank file could not be imported again.
 - No page said how a command-line wallet brings updates to the office, and one said that its backup lacks the receipts.
 
-## Left as it is
+## Fixed afterwards
 
-- The language `Français` with a combining cedilla is refused, with a message that lists the tags.
-- A voucher sheet states energy with three decimals, so `50.000 kWh` can stand beside `50,000 kWh`.
-- On a statement with several phones, *Credit issued* showed 0.00 for a first phone whose payment preceded the shared balance. The payments and totals were right.
-- After its success, `activate-format` says "There is nothing to activate".
-- `refund` of a closed member without a phone advises `office collect`.
-- The stripped x86-64 executable with the testbed has grown from 48 to 64 MB since 0.4.0, and the delta has 14 MB. A publication holds 32 MB. The packages' builds were not measured.
+| Find | Fix |
+| --- | --- |
+| On a statement with several phones, *Credit issued* showed 0.00 for a first phone whose payment preceded the shared balance. The payments and totals were right | The column counted only grants from that balance, so it missed desk payments and make-goods too. It now counts them |
+| A voucher sheet could state `50.000 kWh` beside `50,000 kWh` | It rounds down to two decimals, and drops trailing zeros. Dropping zeros alone would have left `33.333` beside `33,333` |
+| After its success, `activate-format` said "There is nothing to activate" | Only `office fleet` says so |
+| `refund` of a closed member without a phone advised `office collect` | It says that there is no credit. `block` and other commands that need a phone say that the account is closed |
+| The language `Français` with a combining cedilla was refused | Names are compared in NFC |
+
+## The size of a release
+
+The stripped x86-64 executable with the testbed has grown from 48 to 64 MB since 0.4.0, and the delta has 14 MB. A publication holds 32 MB. The packages are built with `--no-default-features`, so without the testbed; their sizes were not measured. Three deltas of 14 MB would be refused, and the manual did not say what to do then. It now describes [publishing in turn](../../docs/reference/releases.md#files-that-exceed-one-publication), from a reading of the code; that was not run.
 
 ## Not tried
 
