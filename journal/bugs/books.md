@@ -756,3 +756,15 @@ the VAT unnoticed.
 **Fix.** A `NAME#INDEX` without a site gets a copy of that of `NAME`, when the roster is refreshed and at each import.
 
 **Test.** `charger_whose_lost_enrolment_is_repeated_keeps_its_host`. **Cost.** One scan of the chargers per refresh.
+
+### A sale that a reading moved was paid at the other host's rate
+
+**Found by** the [independent check of release 0.5.0](../runs/independent-check-0.5.0-money.md), by a model. The manual had stated it as a limit.
+
+**How it showed.** A handover was imported with `first_entry` before the sales around it were final at the office, which takes days. The right host was paid, at the other host's rate, and the audit passed.
+
+**Cause.** The records of rates select sales by date, and the import could move that date only past the sales that were booked.
+
+**Fix.** The duty for tariffs and `close-period` compare each charger's hosts by the imports' dates and by the readings, with the import's own code, and sign the rates that differ. That needs no stored state, so a crash or a restore loses nothing. Two sales of one minute still share a rate, because separating them needs a record with a sequence number.
+
+**Test.** `reading_gives_a_sale_that_is_booked_later_the_rate_of_its_host`. **Cost.** With a reading and hosts' rates, two lists of all hosts in each round of duties, and a scan of the open period's sessions at each charger whose reading moves a sale; not measured. One record for each date that moves.

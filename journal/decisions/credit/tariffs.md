@@ -84,7 +84,7 @@ A host's rate was compared with the prices only when it was set, and only for it
 | Change the terms in the treasury alone | Rejected. The payout audit would report them, because the signed records say otherwise |
 | **Sign the rates again, from the start of the moved tenure** | Chosen. The import compares each charger's hosts over time, before and after, so `first_entry` needs no rule of its own. The records start after the last sale of a closed period, which keeps its audit valid |
 
-The records select sales by date. So a sale that a reading moves keeps the rate of its date if the office books it only after the import. And a host's audit at their charger reports a wrong rate until the new record arrives there. The host's file could carry it, but then the office could pay by a record that it never publishes.
+The records select sales by date. So the office [signs them again](../../bugs/books.md#a-sale-that-a-reading-moved-was-paid-at-the-other-hosts-rate) when it books a sale that a reading moves. A host's audit at their charger reports a wrong rate until the new record arrives there. The host's file could carry it, but then the office could pay by a record that it never publishes.
 
 ## Limits
 

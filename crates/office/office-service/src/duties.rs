@@ -109,8 +109,11 @@ fn run_duty(
             context.books.refresh(context.time)?;
             context.books.settle_phones(context.time)?
         }
-        // Two copies of the office with different base prices then do not answer each other's records at every contact.
-        DutyKind::Tariffs => crate::tariffs::renew_tariffs(context, Some(cowbridge_treasury::DAY_S))?,
+        DutyKind::Tariffs => {
+            // Two copies of the office with different base prices then do not answer each other's records at every contact.
+            crate::tariffs::renew_tariffs(context, Some(cowbridge_treasury::DAY_S))?;
+            crate::host_rate_moves::follow_readings(context)?
+        }
         DutyKind::Delivery => queue.deliver_batch(context, &mut report.delivery)?,
         DutyKind::Checkpoint => write_due_checkpoint(context)?,
     }

@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context as _, ensure};
-use cowbridge_office::{HostEvent, HostEventKind, TariffSigner};
+use cowbridge_office::{HostEvent, HostEventKind};
 use cowbridge_treasury::banking::ListFile;
-use cowbridge_treasury::{CsvImporter, ImportSummary, PaymentImporter, SaleTermIndex, Tenures};
+use cowbridge_treasury::{CsvImporter, ImportSummary, PaymentImporter, Tenures};
 use serde::{Deserialize, Serialize};
 
-use crate::host_rate_moves::HostSnapshot;
+use crate::host_rate_moves::{HostSnapshot, apply_rate_changes};
 use crate::languages::parse_setting;
 use crate::{Bookkeeper, Command, Context};
 
@@ -95,9 +95,7 @@ impl Command for ImportChargers {
             for (charger, events) in &host_events {
                 context.books.office.sign_host_events(*charger, events, time)?;
             }
-            TariffSigner::new(&mut context.books.office).sign_records(rate_records, time)?;
-            let directory = context.books.office.get_node().get_replica().get_directory();
-            SaleTermIndex::new(&context.books.treasury).apply_host_payouts(directory, time)?;
+            apply_rate_changes(context, rate_records)?;
         }
         Ok(summary)
     }

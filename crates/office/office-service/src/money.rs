@@ -229,6 +229,7 @@ impl Command for ClosePeriod {
             context.books.forget_balance_cursor();
         }
         context.books.refresh(context.time)?;
+        crate::host_rate_moves::follow_readings(context)?;
         // A dry run predicts the figures of the close, so it keeps contacts waiting, and must be short.
         if !context.is_dry_run {
             context.run_on_treasury(|treasury, progress| Periods::new(treasury).require_intact_rows(progress))?;

@@ -8,11 +8,13 @@ use cowbridge_office_service::prices::{SetPrice, WithdrawPrice};
 use cowbridge_office_service::retirement::{AcceptAuthorizedSales, ListLateSales};
 use cowbridge_office_service::tariffs::{AssignTariff, ImportTariffs, SetTariff, WithdrawTariff};
 use cowbridge_office_service::validators::SetAutomaticPlans;
+use cowbridge_office_service::{Actor, Execute};
+use cowbridge_payout_audit::ItemKind;
 use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::{Cooperative, build_file, build_price};
 use crate::host_changes::{correct_host, read_next_entry, set_host, set_host_at};
-use crate::payout_audit::assert_audits_pass;
+use crate::payout_audit::{assert_audits_pass, audit_at_charger, export_host_file, list_kinds};
 use crate::retirements::schedule_retirement;
 use crate::tariffs::{
     build_assignment, build_host_rate, build_tariff, charge_car, create_priced_cooperative, list_host_rates,
@@ -20,7 +22,7 @@ use crate::tariffs::{
 };
 
 /// The host of C0, which has the base price of 0.40.
-const OTHER_HOST: &str = "Member host 0";
+pub const OTHER_HOST: &str = "Member host 0";
 
 fn build_flat_tariff(name: &str, price_minor_per_kwh: u32) -> SetTariff {
     SetTariff { name: name.into(), windows: Vec::new(), ..build_tariff(price_minor_per_kwh, 10) }
@@ -97,7 +99,7 @@ fn import_refuses_a_host_whose_rate_exceeds_the_chargers_price() {
 }
 
 /// Dairy has sold 1 kWh at its rate of 0.25. Then C5 went to [`OTHER_HOST`] by mistake, whose rate is 0.10.
-fn create_mistaken_cooperative() -> Cooperative {
+pub fn create_mistaken_cooperative() -> Cooperative {
     let mut cooperative = create_priced_cooperative();
     for (payee, rate) in [("Dairy", 25), (OTHER_HOST, 10), ("Member host 1", 20)] {
         cooperative.call(build_host_rate(payee, Some(rate)));
@@ -163,6 +165,68 @@ fn reading_gives_each_booked_sale_the_rate_of_its_host() {
         assert_eq!(list_payouts(&cooperative, None), expected, "is_import_late={is_import_late}");
         assert_eq!(list_host_rates(&cooperative), [(OTHER_HOST.into(), Some(10)), ("Member host 1".into(), Some(20))]);
     }
+}
+
+/// Sells 10 kWh before the handover to `payee` and 2 kWh after it. The office has booked neither at the import.
+fn hand_over_before_booking(payee: &str, is_import_late: bool) -> Cooperative {
+    let mut cooperative = create_mistaken_cooperative();
+    (!is_import_late).then(|| set_host(&cooperative, payee));
+    charge_car(&mut cooperative, 10_000, 15_000);
+    let first_entry = read_next_entry(&cooperative);
+    cooperative.advance_time(600);
+    charge_car(&mut cooperative, 2_000, 3_000);
+    cooperative.advance_time(600);
+    assert!(list_payouts(&cooperative, None).iter().all(|&(_, sold_wh, _)| sold_wh <= 1_000));
+    set_host_at(&cooperative, payee, first_entry);
+    cooperative
+}
+
+/// Finalizes the sales at the office, and runs no duty.
+fn carry_sales(cooperative: &mut Cooperative) {
+    for _ in 0..5 {
+        (0..6).for_each(|charger| _ = cooperative.plug_in(0, charger, 0));
+        cooperative.visit_office(0);
+    }
+}
+
+fn count_records(cooperative: &mut Cooperative) -> usize {
+    cooperative.visit_office(0);
+    cooperative.phones[0].get_directory().get_tariffs().list_host_payouts().count()
+}
+
+#[test]
+fn reading_gives_a_sale_that_is_booked_later_the_rate_of_its_host() {
+    for (payee, rate) in [("Member host 1", 20), ("Inn", 45)] {
+        for is_import_late in [true, false] {
+            let mut cooperative = hand_over_before_booking(payee, is_import_late);
+            cooperative.spread_updates();
+            let mut expected =
+                vec![("Dairy".into(), 1_000, 25), (OTHER_HOST.into(), 10_000, 100), (payee.into(), 2_000, 2 * rate)];
+            expected.sort();
+            let mut payouts = list_payouts(&cooperative, None);
+            payouts.sort();
+            assert_eq!(payouts, expected, "payee={payee} is_import_late={is_import_late}");
+            let record_count = count_records(&mut cooperative);
+            cooperative.spread_updates();
+            cooperative.call(ClosePeriod::default());
+            cooperative.spread_updates();
+            assert_eq!(count_records(&mut cooperative), record_count, "the rates are signed once");
+        }
+    }
+}
+
+#[test]
+fn close_corrects_the_rates_of_a_reading_and_the_audit_passes_once_they_reach_the_charger() {
+    let mut cooperative = hand_over_before_booking("Member host 1", true);
+    carry_sales(&mut cooperative);
+    // `Cooperative::call` would require the audit to pass at once.
+    cooperative.service.as_ref().unwrap().call(Actor::Shell, ClosePeriod::default()).unwrap();
+    let expected = [("Dairy".into(), 1_000, 25), (OTHER_HOST.into(), 10_000, 100), ("Member host 1".into(), 2_000, 40)];
+    assert_eq!(list_payouts(&cooperative, Some(1)), expected);
+    let report = audit_at_charger(&cooperative, &export_host_file(&cooperative, "Member host 1"), &[]);
+    assert!(list_kinds(&report.discrepancies).contains(&ItemKind::WrongRate), "{:#?}", report.discrepancies);
+    cooperative.spread_updates();
+    assert_audits_pass(&cooperative);
 }
 
 #[test]

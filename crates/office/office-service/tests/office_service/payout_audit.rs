@@ -34,14 +34,14 @@ fn audit_database(cooperative: &Cooperative, path: &Path) -> AuditReport {
 }
 
 /// Does not advance the clock.
-fn export_host_file(cooperative: &Cooperative, payee: &str) -> PathBuf {
+pub fn export_host_file(cooperative: &Cooperative, payee: &str) -> PathBuf {
     let output = cooperative.get_path("host-file");
     let request = ExportHostFile { payee: payee.into(), output: output.clone() };
     cooperative.service.as_ref().unwrap().call(Actor::Shell, request).unwrap();
     output
 }
 
-fn audit_at_charger(cooperative: &Cooperative, path: &Path, other_books: &[Books]) -> AuditReport {
+pub fn audit_at_charger(cooperative: &Cooperative, path: &Path, other_books: &[Books]) -> AuditReport {
     let chargers = [cooperative.chargers[5].get_node().get_replica()];
     audit_host_file(path, get_directory(cooperative), &chargers, other_books, &ProgressTracker::default()).unwrap()
 }
@@ -74,7 +74,7 @@ fn copy_treasury(cooperative: &Cooperative, sql: &str) -> PathBuf {
     path
 }
 
-fn list_kinds(items: &[Item]) -> Vec<ItemKind> {
+pub fn list_kinds(items: &[Item]) -> Vec<ItemKind> {
     items.iter().map(|item| item.kind).collect()
 }
 

@@ -31,14 +31,19 @@ impl<'a> HostTimelines<'a> {
         Ok(next_time.map_or(end_time, |time| end_time.min(time)))
     }
 
+    pub fn has_readings(self) -> Result<bool> {
+        self.treasury.query_row("SELECT EXISTS (SELECT 1 FROM former_hosts WHERE basis = 'reading')", [])
+    }
+
     /// Returns the payees of each charger that has one, oldest first, each with their start time. The first start time
-    /// is 0, and none is below that of its predecessor.
-    pub fn list_timelines(self) -> Result<BTreeMap<ChargerId, Vec<(i64, String)>>> {
+    /// is 0, and none is below that of its predecessor. Without `uses_readings`, a tenure ends at the time of its import.
+    pub fn list_timelines(self, uses_readings: bool) -> Result<BTreeMap<ChargerId, Vec<(i64, String)>>> {
         let hosts = SaleTermIndex::new(self.treasury).list_hosts()?.into_iter();
         let mut timelines = BTreeMap::from_iter(hosts.map(|(charger, payee)| (charger, vec![(0, payee)])));
         for tenure in Tenures::new(self.treasury).list_all_tenures()?.into_iter().rev() {
             let Some(timeline) = timelines.get_mut(&tenure.charger) else { continue };
-            timeline[0].0 = self.find_end_time(&tenure)?.min(timeline.get(1).map_or(i64::MAX, |later| later.0));
+            let end_time = if uses_readings { self.find_end_time(&tenure)? } else { tenure.end_time };
+            timeline[0].0 = end_time.min(timeline.get(1).map_or(i64::MAX, |later| later.0));
             timeline.insert(0, (0, tenure.payee));
         }
         Ok(timelines)
