@@ -194,3 +194,4 @@ Measurements and reviews.
 - [Where the time goes at full size](runs/where-the-time-goes.md)
 - [Release 0.5.0 as a new user](runs/independent-check-0.5.0-guides.md)
 - [Release 0.5.0: certificates, pruning and successor logs](runs/independent-check-0.5.0-ledger.md)
+- [Prices, vouchers and payouts of release 0.5.0](runs/independent-check-0.5.0-money.md)
