@@ -58,7 +58,8 @@ def is_covered(receipt: Any, offer: Offer) -> bool:
 
 def check_price_paid_is_at_most_price_shown(history: MoneyHistory) -> Iterator[str]:
     """A retry gets the driver's open session, which the other copy of a cloned wallet may have paid."""
-    offers_by_sale, offers_by_account = defaultdict(list), defaultdict(list)
+    offers_by_sale: dict[SaleKey, list[Offer]] = defaultdict(list)
+    offers_by_account = defaultdict(list)
     for receipt, offers in history.sales:
         offers_by_sale[get_key(receipt)] += offers
     for phone, charger, offer in history.unanswered_offers:
