@@ -27,7 +27,7 @@ No run lost a sale, spent credit twice or reversed finality. A reading of the la
 | --- | --- | --- |
 | A charger that had pruned could never apply a log of that valley again, so it could not vote on it. Its export reported a damaged archive | A log that had itself lost no entry was replayed from its first one. It cited a pruned transfer of its valley, which the snapshot omits once it is taken in | If any log of a valley has a start, all replay from the snapshot. `unpruned_log_that_cites_a_pruned_transfer_of_its_valley_is_promoted` |
 | No command could open the office: `publicKey "C0" is not in the roster` | It held only the second of two abandonments of a founder, whose name was then `C0#0` | `slices.json` is read with the founding names. `test_office_opens_with_only_the_later_of_two_abandonments` |
-| `charger export --allow-incomplete` reported a damaged archive | An applied log cited a pruned transfer of a followed valley, whose snapshot only a running charger requests | Those entries are omitted and counted. |
+| `charger export --allow-incomplete` reported a damaged archive | An applied log cited a pruned transfer of a followed valley, whose snapshot only a running charger requests | Those entries are omitted and counted. `export_omits_the_entries_that_cite_a_pruned_transfer_of_a_followed_valley` |
 | Alarms named a validator by its abandoned log, as `C1#1` | It votes under its first index | They use the current name. `test_awaited_validator_keeps_its_name_after_an_abandonment` |
 | After a restore, `resume` waited for the payments of `make-good-all`, which waited for `resume` | The guide omitted the order | It now names `--write-off-unmatched`, after which the repeated make-goods match their grants |
 

@@ -40,30 +40,58 @@ fn sell_sessions(cooperative: &Cooperative) {
 
 /// Returns a cooperative with two backups, in which charger `e` has pruned sales of `a`. It validates nothing.
 fn create_pruned_cooperative() -> Cooperative {
+    let mut cooperative = start_cooperative("");
+    cooperative.top_up("e", 50);
+    prune_sales(&mut cooperative);
+    cooperative
+}
+
+/// `settings` are further lines of the configuration of `e`.
+fn start_cooperative(settings: &str) -> Cooperative {
     let mut cooperative = Cooperative::create();
     cooperative.advance_clock(0);
     cooperative.issue_charger("e", "--valley s");
-    cooperative.edit_config("e", "meter =", "disk_budget_bytes = 10000\nmeter =");
+    cooperative.edit_config("e", "meter =", &format!("disk_budget_bytes = 10000\n{settings}meter ="));
     cooperative.edit_config("a", "session_duration_s = 86400", "session_duration_s = 0");
     CHARGERS.iter().chain(&["e"]).for_each(|name| cooperative.start_charger(name));
     cooperative.top_up("a", 500);
     cooperative.start_process("office", SERVE);
     cooperative.carry_updates();
-    cooperative.top_up("e", 50);
-    sell_sessions(&cooperative);
-    carry_until(&mut cooperative, "the sales are booked", |it| list_booked_sessions(it).len() == SALE_COUNT);
+    cooperative
+}
+
+fn prune_sales(cooperative: &mut Cooperative) {
+    let count_sales = |it: &Cooperative| list_booked_sessions(it).iter().filter(|session| session[0] == "a").count();
+    sell_sessions(cooperative);
+    carry_until(cooperative, "the sales are booked", |it| count_sales(it) == SALE_COUNT);
     cooperative.run_command("office backup oldest-permitted");
-    sell_sessions(&cooperative);
-    carry_until(&mut cooperative, "all are booked", |it| list_booked_sessions(it).len() == 2 * SALE_COUNT);
-    assert_eq!(count_pruned_entries(&cooperative), 0);
+    sell_sessions(cooperative);
+    carry_until(cooperative, "all are booked", |it| count_sales(it) == 2 * SALE_COUNT);
+    assert_eq!(count_pruned_entries(cooperative), 0);
     cooperative.advance_clock(35 * DAY_S);
     cooperative.run_command("office backup newest");
     // The charger prunes only when its archive has grown.
-    carry_until(&mut cooperative, "e has pruned", |cooperative| {
+    carry_until(cooperative, "e has pruned", |cooperative| {
         (0..10).for_each(|_| _ = cooperative.pay("a", 1));
         count_pruned_entries(cooperative) > 0
     });
-    cooperative
+}
+
+#[test]
+fn export_omits_the_entries_that_cite_a_pruned_transfer_of_a_followed_valley() {
+    let mut cooperative = start_cooperative("valley_states = { n = \"followed\" }\n");
+    cooperative.run_command("phone usual-chargers a");
+    cooperative.carry_updates();
+    cooperative.run_command("phone usual-chargers e");
+    carry_until(&mut cooperative, "the transfer is final", |it| it.export_ledger("e").contains(",transfer_out,"));
+    cooperative.pay("e", 1);
+    cooperative.run_command("phone usual-chargers a");
+    cooperative.top_up("a", 500);
+    prune_sales(&mut cooperative);
+    let command = "charger export -c e/charger.toml --ledger ledger.csv --allow-incomplete";
+    let output = cooperative.build_command(command).output().unwrap();
+    let warning = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && warning.contains("wait for a record or transfer"), "{warning}");
 }
 
 #[test]
