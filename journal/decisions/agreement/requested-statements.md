@@ -33,6 +33,8 @@ The daily check first ended a wait once the other members' claims formed a quoru
 | 92,127 | An owner who requires a follower lacks the last entry. The follower never applies the valley |
 | 92,149, 92,194 | A charger that holds a valley as certified never convicts a forged debit there. The cause has not been traced |
 
+In the swarm with a flood, some charger applies a further valley between days 6 and 10 in 7 of the seeds 93,000 to 93,199, also with and without the changes: 93,028, 93,029, 93,049, 93,079, 93,083, 93,175 and 93,190. They have not been traced. Probably the daily check takes slow finality for a stall, because a set that names all of so few chargers is not oversized.
+
 ## Costs
 
 - At 18,000 chargers a statement covers about an eighth of the valleys that its signer does not apply. The owner then waits for eight received statements on average. That is computed, not measured. With one valley per statement, 3 of 8 seeds of the swarm with distant valleys did not finish within their drain, which has about one visit a day.

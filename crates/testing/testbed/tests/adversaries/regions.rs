@@ -140,3 +140,10 @@ fn flood_of_requests_makes_no_charger_apply_a_further_valley() {
     check_seeds(&Vec::from_iter(read_seeds(0..8)), draw_flooded_replay);
     assert!(REQUESTED_CONTACT_COUNT.load(Ordering::Relaxed) > 0, "the flood has reached no charger outside the sets");
 }
+
+/// An open bug: charger 5 applies a valley on day 6. The control is the test above.
+#[test]
+#[should_panic(expected = "seed=93083: panicked")]
+fn flood_makes_no_charger_apply_a_further_valley_after_days() {
+    check_seeds(&[93_083], draw_flooded_replay);
+}
