@@ -3,6 +3,19 @@
 The manual's pages of measurements hold only figures of release 0.5.0. These were moved from them unchanged. They are of releases 0.1.0 to 0.4.0, or of
 builds between 0.4.0 and 0.5.0 whose runs have been repeated since. "This release", "the present" and the targets are those of their time.
 
+## The builds behind the manual's figures
+
+| Figures | Commit |
+| --- | --- |
+| The charger's benchmark, `medium-faults`, `low-traffic`, `closure` 71 and 72, and the comparison with 0.4.0 (`6f79ad20`) | `bc308939` |
+| `weekly` 12 and 13 | `d385e15c` |
+| The runs on real processes | `0967b4ae` |
+| Five years | `42580adb` |
+| `rural`, `closure` 43, `lost-valleys`, ARMv7, `tenfold`, and `sim` at 900 chargers | Builds after 0.4.0; not repeated |
+
+Release 0.4.0 ignores a declared road. It took 48.9 / 567 h over all pairs of `closure` 72, and its run of seed 71 exceeded a timeout of 540 s, so the manual does not compare that workload.
+Its backlog grew 1.55 and 1.52 times from week 2 to week 4, at 0.54 and 0.61 visits a day. Why `sim` has become 16 to 28% slower at 300 chargers was not traced.
+
 ## Performance
 
 ### Time to finality
@@ -117,6 +130,20 @@ On `medium-faults` 11, 12 and 13, the slowest proof takes 96, 74 and 93 h to rea
 The target for `medium`, half the CPU time of release 0.2.0, is **missed**: the ratio of the medians is 0.82. The run of `full` predates the present gossip order and entry coding, which leave the memory of `medium` unchanged.
 
 At 900 chargers and three days of `full-roaming` 21, it takes 0.97 of the CPU time of release 0.4.0 and 1.06 of its memory (medians of three alternating runs), which **misses** the target of half. `triple` would need about 160 GiB.
+
+### Three and ten times the size
+
+One run each on [real processes](../../docs/reference/cluster.md#many-machines), on 65 and 161 virtual machines of eight cores. [The journal](ten-times-the-size.md) has the commits, the bytes and where the time went.
+
+| | `triple` 62: 5,400 chargers | `tenfold` 63: 18,000 chargers |
+| --- | --- | --- |
+| Played | All 15 days, by a build without summaries by valley | **113 of 408 hours**, with three power losses and a partition |
+| `check` | Passes | Fails without the drain |
+| Time to finality, p50 / p99 | 63.8 / 90.7 h, or **1.18** / 1.22 times the limit (target 1.15 / 1.25) | **Over 101 h** at p50 for the sales of the first 12 hours (target 105 / 145); 54.6 h in the nearest 40 valleys |
+| Served | 92.6% | 92.5% |
+| Receipt, p50 / p99 | 36 / 334 ms | 43 / 438 ms |
+| Contact, up / down | 134 / 953 kB | 191 / 1,119 kB |
+| A charger's memory | About 310 MB | **188 MB** at the median, 254 MB at most (target 100) |
 
 ## Charger cost
 
