@@ -405,3 +405,31 @@ Not read: inline test modules, the audit's record and report, most of the testbe
 ## The upgrade by phone
 
 The rehearsal failed once under load, with one purchase refused as `RateLimited` at the charger that closes no session. A slower installation means more purchases, and 64 open sessions per driver are the documented limit there. Its phones now stop buying at that charger before the limit, as they do where they lack credit. Every purchase must still be served in full.
+
+## Seventh reading, of the changes from 42580adb to 97e4f7b7
+
+A model that had changed none of these tests read them, and ran nothing.
+
+### Weaker
+
+| Test | What it no longer shows |
+| --- | --- |
+| `validator_that_requires_a_charger_makes_it_apply_the_valley_only_after_a_stall` | That restarts do not postpone the votes: it restarted the charger every second day, and now once, after the stall. The charger may also begin after two days instead of four. The upper bound is stricter, 8 days instead of 12 |
+| `contact_runs_during_the_slices_of_a_backlog_…` | That the contact runs before the booking ends. It looks for the answer only after the last slice, and its office has no entries |
+| `check_price_paid_is_at_most_price_shown` (new) | For a cloned wallet, any unanswered offer at that charger covers a receipt, whatever its time. Other drivers' answered sales are checked against their own offers |
+| The model's two abandonment counterexamples, now positive tests | The remedy differs: the validators still decide the other branch, and only an office with the seal refuses it. The tests assert both, and an expected failure covers the office without the seal |
+
+### As strict, or stricter
+
+| Test | Verdict |
+| --- | --- |
+| The upgrade rehearsal | As strict: it counts attempts, so it stays within the 64 sessions, and those are closed before the final purchases. It has gained the balance checks |
+| `check_payouts` | As strict: a run that forks records that fault. Without a fork, nothing may be withheld |
+| `has_copy_without_seal` | Stricter: the runs that omitted the invariant now check it for an office with the seal, and the others check both offices |
+| `transfer_that_the_lists_…` | Stricter: the same credit with no entry held, then the whole history, and no second spending. The start from a snapshot that it asserted was the bug |
+| `request_for_secondary_statements_…` | Stricter: neither case may apply the valley |
+| Former expected failures of `reconcile`, hosts' rates, abandoned logs, vouchers, certificates and requested statements | The same or more cases. The controls of the books' tests are gone, which a passing test does not need |
+| `tests/known_issues` | Its list of cases was empty |
+| `check_irreversibility`, `has_converged`, the lifecycle swarm, the price floors of `check`, the swarm of distant liars, the named errors | Stricter |
+
+Not read: the Kotlin and app tests, `scripts/test` apart from its steps, most inline test modules, the helper functions of the files that were split, the testbed's source apart from its late ledger, and most new Rust tests. Moved Rust tests were compared by name and body with a script. Assertions that were both added and changed within the range were read only in `requested_statements.rs`, the upgrade rehearsal and the price check.
