@@ -8,7 +8,7 @@ builds between 0.4.0 and 0.5.0 whose runs have been repeated since. "This releas
 | Figures | Commit |
 | --- | --- |
 | The charger's benchmark, `medium-faults`, `low-traffic`, `closure` 71 and 72, and the comparison with 0.4.0 (`6f79ad20`) | `bc308939` |
-| `weekly` 12 and 13 | `d385e15c` |
+| `weekly` 12 and 13, and `busy-liars` | `d385e15c` |
 | The runs on real processes | `0967b4ae` |
 | Five years | `42580adb` |
 | `rural`, `closure` 43, `lost-valleys`, ARMv7, `tenfold`, and `sim` at 900 chargers | Builds after 0.4.0; not repeated |

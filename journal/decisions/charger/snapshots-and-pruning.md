@@ -43,6 +43,8 @@ That rule decided only when to *request* a snapshot. Two other reasons for a req
 
 We logged every request and every restart in three smaller runs of `weekly` with 80 chargers: seeds 1 and 2 with `--drivers-per-charger 6 --window-bytes 80000 --low-traffic-share 0.1 --days 77`, and seed 3 with 12 drivers, 150,000 bytes, 70 days and 21 of drain. In each, six to eight honest chargers requested a snapshot for its records while the rule said that no start was needed. None requested one for a transfer, and none had stalled. **So the first row, which nobody had suspected, is the likely cause.** But no snapshot was installed at those chargers, and all three runs pass `check` with the old code. The failure itself has therefore not been reproduced outside the two tests in `valley_snapshots.rs`, and the stall rule is not excluded at 200 chargers.
 
+**With both changes, and the one below, `weekly` 12 and 13 pass `check`** (commit d385e15c). Which of them cured it was not isolated.
+
 ### Two snapshots of one round
 
 The same logs showed 68 of 80 chargers failing to build one valley's newest snapshot, in every round, and then requesting it from each other. All validators draft in the round in which the interval ends, so two snapshots of that round can both be certified, and the root decides which is the newest. It was the shorter one. A charger whose base was the longer one took from it the exports of each log with an equal start. Those omit the transfers that *other* logs have passed by then, so the bytes differed. A build now continues a base only if that is no later in any log. `competing_snapshots.rs` tests it.
