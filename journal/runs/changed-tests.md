@@ -414,10 +414,18 @@ A model that had changed none of these tests read them, and ran nothing.
 
 | Test | What it no longer shows |
 | --- | --- |
-| `validator_that_requires_a_charger_makes_it_apply_the_valley_only_after_a_stall` | That restarts do not postpone the votes: it restarted the charger every second day, and now once, after the stall. The charger may also begin after two days instead of four. The upper bound is stricter, 8 days instead of 12 |
-| `contact_runs_during_the_slices_of_a_backlog_…` | That the contact runs before the booking ends. It looks for the answer only after the last slice, and its office has no entries |
+| `validator_that_requires_a_charger_makes_it_apply_the_valley_only_after_a_stall` | That the charger waits four days: it may begin after two. The upper bound is stricter, 8 days instead of 12 |
 | `check_price_paid_is_at_most_price_shown` (new) | For a cloned wallet, any unanswered offer at that charger covers a receipt, whatever its time. Other drivers' answered sales are checked against their own offers |
 | The model's two abandonment counterexamples, now positive tests | The remedy differs: the validators still decide the other branch, and only an office with the seal refuses it. The tests assert both, and an expected failure covers the office without the seal |
+
+### Rust tests tightened after the reading
+
+| Test | The finding | What it checks now |
+| --- | --- | --- |
+| `validator_that_requires_a_charger_…` | It restarted the charger only after the stall | It restarts it every second day. A node opens with the default budget, which had hidden the stall, so the charger's own valley now exhausts that budget. With the file `awaited-votes` removed before each restart, 0 of 8 payments become final and the test fails |
+| `contact_runs_during_the_slices_of_a_backlog_…` | It looked for the answer only after the last slice, in an office with no entries | With four final sales unbooked, a contact is answered for each entry but the last, while the backlog remains. A whole refresh of the same backlog answers none |
+| `trial_that_starts_while_the_stations_are_offline_needs_a_sale` | It waited for an exact contact count, so an extra contact caused a timeout | After each of three visits it waits for a higher count, with 0 sales. It passed 20 of 20 runs |
+| `flood_makes_no_charger_apply_a_further_valley_after_days` (expected failure) | Any panic satisfied it | It expects the message that charger 5 applies an optional valley. The run continues after that, so any other violation fails the test. Forwarding the panic's message did not work: a scoped thread replaces it |
 
 ### As strict, or stricter
 

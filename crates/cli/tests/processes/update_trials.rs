@@ -1,11 +1,13 @@
 //! How the trial of an installed build ends, and what runs after it.
 
+use std::cell::Cell;
 use std::os::unix::net::UnixDatagram;
 use std::process::Command;
 use std::{fs, thread};
 
 use cowbridge_release::ReleaseFile;
 use cowbridge_release::testing::sign_file;
+use serde_json::Value;
 
 use crate::cooperative::{BINARY, wait_until};
 use crate::stations::OCPP_SECTION;
@@ -158,10 +160,19 @@ fn trial_that_starts_while_the_stations_are_offline_needs_a_sale() {
     fleet.publish_release(NEW_VERSION, NO_FAULT);
     fleet.visit_charger(FOLLOWER);
     fleet.wait_for_state(FOLLOWER, "on trial");
-    // The heartbeat that counts the second contact follows a complete one, and the next has the verdict on it.
-    for contact_count in 1..=3 {
+    let parse_contact_count = |status: &Value| -> Option<u64> {
+        let state = status["update"]["state"].as_str()?;
+        state.strip_prefix("on trial, with 0 sales in ")?.strip_suffix(" contacts")?.parse().ok()
+    };
+    // The heartbeat that counts the second visit follows a complete contact, and the next has the verdict on it.
+    let contact_count = Cell::new(0);
+    for _ in 0..3 {
         fleet.visit_charger(FOLLOWER);
-        fleet.wait_for_state(FOLLOWER, &format!("on trial, with 0 sales in {contact_count} contacts"));
+        let previous_count = contact_count.get();
+        fleet.wait_for_status(FOLLOWER, &format!("a trial with 0 sales in over {previous_count} contacts"), |status| {
+            contact_count.set(parse_contact_count(status).unwrap_or(0));
+            contact_count.get() > previous_count
+        });
     }
     fleet.withdraw_release();
     fleet.visit_charger(FOLLOWER);

@@ -94,14 +94,17 @@ mod tests {
     use std::sync::mpsc::TryRecvError;
     use std::thread;
 
+    use cowbridge_harness::Cooperative;
     use cowbridge_office::{AccountKeys, AccountReader, Revocation};
-    use cowbridge_protocol::{PublicKey, SecretKey};
+    use cowbridge_protocol::{ChargerId, DriverId, PublicKey, SecretKey};
     use cowbridge_sync::DEFAULT_WINDOW_BYTES;
+    use cowbridge_treasury::{Currency, Prices, SessionIndex, Tariff, Treasury};
     use tempfile::TempDir;
 
     use super::*;
+    use crate::bookkeeper::Worker;
     use crate::founding::{Founding, found_office};
-    use crate::{Actor, Context, OfficeDirectory};
+    use crate::{Actor, Bookkeeper, Context, OfficeDirectory};
 
     fn open_service() -> (TempDir, OfficeService, PublicKey) {
         let root = tempfile::tempdir().unwrap();
@@ -217,19 +220,47 @@ mod tests {
         assert_eq!(transaction.unwrap().recv_timeout(std::time::Duration::from_secs(300)), Ok(None));
     }
 
+    /// Returns books with a final sale at each of four chargers, of which none is booked. Contacts are paused.
+    fn open_books_with_backlog() -> (TempDir, Bookkeeper, Worker, i64) {
+        let (root, mut cooperative) = (tempfile::tempdir().unwrap(), Cooperative::default());
+        ChargerId::range(0..4).for_each(|charger| _ = cooperative.buy_energy(DriverId(0), charger, 1_000).unwrap());
+        cooperative.converge();
+        cooperative.send_courier_to_office();
+        let (treasury, time) = (Treasury::create(&root.path().join("treasury")).unwrap(), cooperative.time);
+        let tariff =
+            Tariff { price_minor_per_kwh: 40, payout_minor_per_kwh: 30, vat_basis_points: None, effective_time: 0 };
+        Prices::new(&treasury).set_tariff(&Currency { code: "CHF".into(), decimal_places: 2 }, tariff, 0).unwrap();
+        let mut books = Bookkeeper::open(cooperative.office, treasury, time).unwrap();
+        books.commit_records(time).unwrap();
+        books.office.release();
+        books.office.acquire();
+        let worker = Worker::spawn(&books.office);
+        (root, books, worker, time)
+    }
+
+    fn count_unbooked_entries(books: &Bookkeeper) -> u64 {
+        SessionIndex::new(&books.treasury).count_unbooked_entries(books.office.get_node().get_replica()).unwrap()
+    }
+
     #[test]
     fn contact_runs_during_the_slices_of_a_backlog_and_during_no_other_refresh() {
-        let (_root, service, key) = open_service();
-        service.find_revocation(&key).unwrap();
-        let mut books = service.lock_books();
-        let step = service.get_scheduler().push_contact_step(false, |_| ());
-        books.run_transaction(false, 0, |books| books.refresh(0)).unwrap();
-        assert_eq!(step.try_recv(), Err(TryRecvError::Empty));
-        books.begin_slices();
-        while books.is_booking_backlog() {
-            books.book_backlog_slice(1, 0).unwrap();
+        let (_root, mut books, worker, time) = open_books_with_backlog();
+        let step = worker.get_scheduler().push_contact_step(false, |_| ());
+        books.run_transaction(false, time, |books| books.refresh(time)).unwrap();
+        assert_eq!((step.try_recv(), count_unbooked_entries(&books)), (Err(TryRecvError::Empty), 0));
+
+        let (_root, mut books, worker, time) = open_books_with_backlog();
+        let entry_count = count_unbooked_entries(&books);
+        assert!(entry_count >= 4, "entry_count={entry_count}");
+        books.begin_backlog(1).unwrap();
+        for expected_count in (1..entry_count).rev() {
+            let step = worker.get_scheduler().push_contact_step(false, |_| ());
+            while books.is_booking_backlog() && count_unbooked_entries(&books) > expected_count {
+                books.book_backlog_slice(1, time).unwrap();
+            }
+            let state = (step.try_recv(), books.is_booking_backlog(), count_unbooked_entries(&books));
+            assert_eq!(state, (Ok(()), true, expected_count));
         }
-        assert_eq!(step.try_recv(), Ok(()));
     }
 
     #[test]

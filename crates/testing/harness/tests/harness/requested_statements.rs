@@ -5,10 +5,10 @@ use std::sync::LazyLock;
 
 use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, Founding};
-use cowbridge_node::Node;
 use cowbridge_node::ValleyState::{Applied, Certified};
+use cowbridge_node::{DEFAULT_MAX_APPLIED_LOG_COUNT, Node};
 use cowbridge_office::ChargerLifecycle;
-use cowbridge_protocol::{ChargerId, DriverId, Scope, VotePhase};
+use cowbridge_protocol::{ChargerId, ChargerInfo, DriverId, Scope, VotePhase};
 use cowbridge_storage::MemoryDisk;
 
 use crate::certificates::{self, DISTANT, ORIGIN, list_chargers};
@@ -17,6 +17,14 @@ use crate::valley_states::{list_states, set_budget};
 
 /// Any three chargers of valley 0 validate all valleys. Each other charger has a valley of its own.
 static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[4, 1, 1, 1, 1, 1]));
+/// Like [`FOUNDING`], but the valley of [`REQUIRED`] exhausts the default budget, which holds while a node opens.
+static LARGE_VALLEY_FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
+    let valleys = [0, 0, 0, 0, 1, 2, 3, 4, 5].into_iter().chain([2; DEFAULT_MAX_APPLIED_LOG_COUNT]);
+    let describe_charger =
+        |(charger, valley)| ChargerInfo { valley: format!("valley-{valley}"), ..Founding::describe_charger(charger) };
+    let chargers = ChargerId::enumerate(valleys).map(describe_charger).collect();
+    Founding::from_chargers_with_openings(chargers, ChargerId::range(0..9))
+});
 const OWNER: ChargerId = ChargerId(4);
 /// It applies only what it must.
 const REQUIRED: ChargerId = ChargerId(5);
@@ -33,7 +41,12 @@ fn build_strict_set() -> QuorumSet {
 }
 
 fn create_cooperative() -> Cooperative {
-    let mut cooperative = Cooperative::new(&FOUNDING);
+    create_cooperative_from(&FOUNDING)
+}
+
+fn create_cooperative_from(founding: &'static Founding) -> Cooperative {
+    let mut cooperative = Cooperative::new(founding);
+    cooperative.machines.truncate(9);
     for machine in &mut cooperative.machines {
         machine.policy = QuorumSet::new_flat(3, ChargerId::range(0..4)).into();
         machine.restart(0);
@@ -112,7 +125,8 @@ fn charger_applies_a_valley_at_once_if_every_quorum_needs_it() {
 #[test]
 fn validator_that_requires_a_charger_makes_it_apply_the_valley_only_after_a_stall() {
     for (first_validator, expected_valleys) in [(0, vec![2]), (1, vec![2, 3])] {
-        let (mut cooperative, chargers) = (create_cooperative(), list_chargers(first_validator..9));
+        let (mut cooperative, chargers) =
+            (create_cooperative_from(&LARGE_VALLEY_FOUNDING), list_chargers(first_validator..9));
         set_quorum_set(&mut cooperative, 3, SELLER_VALLEY, build_strict_set());
         for day in 1..=8 {
             cooperative.buy_energy(DRIVER, SELLER, 100).unwrap();
@@ -120,9 +134,10 @@ fn validator_that_requires_a_charger_makes_it_apply_the_valley_only_after_a_stal
             if day <= 2 {
                 assert_eq!(list_applied_valleys(&cooperative), [2], "day={day}");
             }
+            if day % 2 == 0 {
+                cooperative.machines[REQUIRED].restart(0);
+            }
         }
-        cooperative.machines[REQUIRED].restart(0);
-        set_budget(&mut cooperative, REQUIRED, 0);
         assert_eq!(count_final_payments(&cooperative, ChargerId(3), SELLER), 8, "first_validator={first_validator}");
         assert_eq!(list_applied_valleys(&cooperative), expected_valleys, "first_validator={first_validator}");
     }

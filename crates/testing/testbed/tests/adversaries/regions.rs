@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
 use cowbridge_fba::QuorumSet;
 use cowbridge_node::{Node, ValleyState};
@@ -105,6 +105,8 @@ fn promises_hold_while_changes_of_plan_promote_followed_valleys() {
 
 /// Contacts at which a charger whose statements were requested did not apply some valley.
 static REQUESTED_CONTACT_COUNT: AtomicUsize = AtomicUsize::new(0);
+/// By seed. The replay's scoped threads would lose the message of a panic.
+static FIRST_VIOLATIONS: Mutex<BTreeMap<u64, String>> = Mutex::new(BTreeMap::new());
 
 /// A tampered charger requests the statements of all chargers, and declares a set that names them all.
 fn draw_flooded_replay(seed: u64) -> Replay {
@@ -127,23 +129,33 @@ fn draw_flooded_replay(seed: u64) -> Replay {
             *valley != scenario.chargers[charger].valley && !valley_sets[valley].collect_nodes().contains(&charger)
         };
         let statuses = Vec::from_iter(node.list_valley_statuses().into_iter().filter(|it| is_optional(&it.valley)));
-        let applied = statuses.iter().find(|status| status.state == ValleyState::Applied);
-        assert_eq!(applied.map(|status| &status.valley), None, "charger={charger}, time={time}");
+        if let Some(status) = statuses.iter().find(|status| status.state == ValleyState::Applied) {
+            let message = format!("charger={charger} applies optional valley={} at time={time}", status.valley);
+            FIRST_VIOLATIONS.lock().unwrap().entry(seed).or_insert(message);
+        }
         let is_requested = node.get_status().is_voter && statuses.len() + 1 >= valley_sets.len();
         REQUESTED_CONTACT_COUNT.fetch_add(is_requested.into(), Ordering::Relaxed);
     };
     Replay { adjust_node: Some(Arc::new(check_states)), ..replay }
 }
 
+fn check_flooded_seeds(seeds: &[u64]) {
+    check_seeds(seeds, draw_flooded_replay);
+    let violations = FIRST_VIOLATIONS.lock().unwrap().clone();
+    let failures =
+        Vec::from_iter(seeds.iter().filter_map(|seed| Some(format!("seed={seed}: {}", violations.get(seed)?))));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
 #[test]
 fn flood_of_requests_makes_no_charger_apply_a_further_valley() {
-    check_seeds(&Vec::from_iter(read_seeds(0..8)), draw_flooded_replay);
+    check_flooded_seeds(&Vec::from_iter(read_seeds(0..8)));
     assert!(REQUESTED_CONTACT_COUNT.load(Ordering::Relaxed) > 0, "the flood has reached no charger outside the sets");
 }
 
 /// An open bug: charger 5 applies a valley on day 6. The control is the test above.
 #[test]
-#[should_panic(expected = "seed=93083: panicked")]
+#[should_panic(expected = "seed=93083: charger=5 applies optional valley=")]
 fn flood_makes_no_charger_apply_a_further_valley_after_days() {
-    check_seeds(&[93_083], draw_flooded_replay);
+    check_flooded_seeds(&[93_083]);
 }
