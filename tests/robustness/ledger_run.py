@@ -142,11 +142,21 @@ class LedgerRun:
                     self.final_hashes[rows[0].entry_hash, row.sequence].add(row.entry_hash)
         return True
 
+    def wait_for_export(self, name: str) -> None:
+        self.run_rounds_until(f"{name} exports its ledger", lambda: self.record_final_hashes(name))
+
+    def wait_for_status(self, name: str) -> Any:
+        self.run_rounds_until(f"{name} reports its status", lambda: self.deployment.record_status(name))
+        return self.history.statuses[-1]
+
     def count_pruned_entries(self, name: str) -> int:
-        return sum(valley["pruned_entry_count"] for valley in self.deployment.record_status(name)["valleys"])
+        return sum(valley["pruned_entry_count"] for valley in self.wait_for_status(name)["valleys"])
 
     def is_selling(self) -> bool:
-        return all(self.deployment.record_status(name)["is_selling"] for name in self.chargers)
+        return all(self.wait_for_status(name)["is_selling"] for name in self.chargers)
+
+    def has_remote_receipts(self) -> bool:
+        return set(REMOTE_STATES) <= {receipt.charger for receipt in self.receipts}
 
     def list_sessions(self) -> list[Any]:
         statements = [self.require_office("statement", f"#{phone.driver}") for phone in self.phones]
@@ -201,6 +211,7 @@ class LedgerRun:
         self.run_rounds_until("every charger sells again", self.is_selling, 1)
         self.run_rounds_until("the restored office has every sale", lambda: not self.list_unbooked_receipts())
         self.resume_office()
+        self.run_rounds_until("E, F and G have each issued a receipt", self.has_remote_receipts, 1)
 
     def decide_abandonment(self) -> None:
         """Repeat the treasurer's commands until they have succeeded."""

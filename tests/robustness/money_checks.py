@@ -1,5 +1,6 @@
 """Recomputes prices, statements and payouts from the receipts of a `MoneyRun`. Each check yields its violations."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -57,18 +58,21 @@ def is_covered(receipt: Any, offer: Offer) -> bool:
 
 
 def check_price_paid_is_at_most_price_shown(history: MoneyHistory) -> Iterator[str]:
-    """A retry gets the driver's open session, which the other copy of a cloned wallet may have paid."""
+    """A retry gets the driver's open session, which the other copy of a cloned wallet may have paid earlier."""
     offers_by_sale: dict[SaleKey, list[Offer]] = defaultdict(list)
     offers_by_account = defaultdict(list)
-    for receipt, offers in history.sales:
-        offers_by_sale[get_key(receipt)] += offers
+    receipt_times_s: dict[SaleKey, float] = defaultdict(lambda: math.inf)
+    for receipt, offers, end_time_s in history.sales:
+        key = get_key(receipt)
+        offers_by_sale[key] += offers
+        receipt_times_s[key] = min(receipt_times_s[key], end_time_s)
     for phone, charger, offer in history.unanswered_offers:
         offers_by_account[history.final_balances[phone]["driver"], charger].append(offer)
     for key, receipt in index_receipts(history).items():
         offers = list(offers_by_sale[key])
         if not offers or receipt["driver"] in history.copied_drivers:
             offers += offers_by_account[receipt["driver"], receipt["charger"]]
-        if not any(is_covered(receipt, offer) for offer in offers):
+        if not any(offer.start_time_s <= receipt_times_s[key] and is_covered(receipt, offer) for offer in offers):
             yield f"receipt={receipt} exceeds offers={offers}"
 
 

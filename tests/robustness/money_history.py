@@ -22,12 +22,16 @@ class Offer(NamedTuple):
     requested_wh: int
     # What `phone price` has shown, or the driver has accepted.
     price_minor_per_kwh: int
+    # `time.monotonic()` before the contact.
+    start_time_s: float
 
 
 class Sale(NamedTuple):
     receipt: Any
     # The last attempt, and the phone's unanswered ones at that charger since its previous receipt there.
     offers: list[Offer]
+    # `time.monotonic()` after the contact.
+    end_time_s: float
 
 
 @dataclass

@@ -1,6 +1,7 @@
 """A phone that reads prices, redeems vouchers, collects bank payments and draws on its reserve."""
 
 import json
+import time
 from collections import defaultdict
 from typing import Any
 
@@ -33,10 +34,11 @@ class MoneyPhone(Phone):
             if not options:
                 rates = [row["rate"] for row in json.loads(self.require_command("price", charger, "--json"))]
                 price = rates[0]["price_minor_per_kwh"] if rates and rates[0] else PRICE_MINOR_PER_KWH
-            self.offers[charger].append(Offer(requested_wh, price))
+            offer = Offer(requested_wh, price, time.monotonic())
+            self.offers[charger].append(offer)
             report, _ = self.plug_in(charger, f"--kwh={requested_wh / 1_000}", *options)
             if report and report["receipt"]:
-                self.history.sales.append(Sale(report["receipt"], self.offers.pop(charger)))
+                self.history.sales.append(Sale(report["receipt"], self.offers.pop(charger), time.monotonic()))
                 return
             if refusal := report and report["refusal"]:
                 self.offers[charger].pop()
@@ -46,7 +48,7 @@ class MoneyPhone(Phone):
                 price = refusal["rate"]["price_minor_per_kwh"] if refusal.get("rate") else PRICE_MINOR_PER_KWH
                 options = [f"--max-price-minor-per-kwh={price}"]
             else:
-                self.history.unanswered_offers.append((self.name, charger, Offer(requested_wh, price)))
+                self.history.unanswered_offers.append((self.name, charger, offer))
 
     def send_request(self, request_arguments: list[str], *office_arguments: str) -> Any:
         """Send one request to the office, and apply each answer. Return the last one. Half are repeated under load."""

@@ -11,7 +11,8 @@ from typing import Any
 
 from deployment import Deployment
 from history import CHARGERS, OFFICE, UNDAMAGED_CHARGER
-from load_run import MAX_DRAIN_ROUND_COUNT, LoadRun
+from load_run import LoadRun
+from money_checks import get_price
 from money_history import (
     HOST_RATES_MINOR_PER_KWH,
     HOSTS,
@@ -29,6 +30,9 @@ from server_faults import OFFICE_BACKUP, PROCESS_FAULTS, inject_fault
 
 MEMBERS = [SHARED_MEMBER, "M1", "M2", "M3"]
 STEPS_PER_FAULT = 25
+MIN_PRICE_COUNT = 4
+# How often the load may be extended by `STEPS_PER_FAULT`. Only ends a run that never gets its coverage.
+MAX_EXTENSION_COUNT = 200
 # The office loses its whole directory, and is restored from a backup and the mirror.
 OFFICE_LOSS = "restore_from_mirror"
 MIRROR = "mirror"
@@ -161,10 +165,23 @@ class MoneyRun(LoadRun):
             server.start_process()
             self.require_office("confirm-payouts")
 
+    def has_required_coverage(self) -> bool:
+        """These events depend on the scheduler. Further load keeps each condition true."""
+        history = self.history
+        # A wallet and its clone can both get the confirmation of one redemption, so they count as one claimant.
+        claims = {(code, phone.removesuffix("-clone")) for code, phone in history.voucher_claims.copy()}
+        return (
+            len({get_price(sale.receipt) for sale in history.sales}) >= MIN_PRICE_COUNT
+            and len(claims) > len({code for code, _ in claims})
+            and bool(history.redemptions)
+            and any(answer["parts_wh"] for answer in history.reserve_answers)
+            and bool(history.closed_payouts)
+        )
+
     def inject_late_faults(self) -> None:
-        """Inject none, but load the cooperative until a period has been closed during the load."""
-        for _ in range(MAX_DRAIN_ROUND_COUNT):
-            if not self.history.closed_payouts:
+        """Inject none, but extend the load until `has_required_coverage`."""
+        for _ in range(MAX_EXTENSION_COUNT):
+            if not self.has_required_coverage():
                 self.wait_for_steps(STEPS_PER_FAULT)
 
     def make_final_purchases(self) -> None:

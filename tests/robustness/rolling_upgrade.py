@@ -34,8 +34,9 @@ MIN_CREDIT_WH = 60_000
 MAX_OPEN_SESSION_COUNT = 64
 # Only ends a run in which the reports never reach the office.
 MAX_ACTIVATION_ATTEMPT_COUNT = 50
-# Likewise, for a run in which a wave never ends.
+# An installation needs both contacts and real time, so a wave fails only after both of these limits.
 MAX_INSTALLATION_ATTEMPT_COUNT = 200
+INSTALLATION_TIMEOUT_S = 600
 # The charger with open sessions is never idle, so its trial would start only after a day.
 CARRIED_CHARGERS = [name for name in CHARGERS if name != OPEN_SESSION_CHARGER]
 
@@ -217,7 +218,9 @@ class CarriedUpgrade(RollingUpgrade):
     def wait_for_installation(self) -> None:
         """Return once one more charger has passed its trial."""
         installed = self.mixed_deployment.installed
-        for _ in range(MAX_INSTALLATION_ATTEMPT_COUNT):
+        attempt_count, deadline = 0, time.monotonic() + INSTALLATION_TIMEOUT_S
+        while attempt_count < MAX_INSTALLATION_ATTEMPT_COUNT or time.monotonic() < deadline:
+            attempt_count += 1
             self.wait_for_steps(STEPS_PER_FAULT)
             statuses = {name: self.deployment.record_status(name) for name in CARRIED_CHARGERS if name not in installed}
             if names := [name for name, status in statuses.items() if self.runs_release(status)]:

@@ -14,7 +14,7 @@ import pytest
 from deployment import Deployment
 from fake_clock import read_clock_from_file
 from history import PAYOUT_MINOR_PER_KWH
-from ledger_run import REMOTE_STATES, LedgerRun
+from ledger_run import LedgerRun
 
 pytest_plugins = ["office_fixtures"]
 
@@ -40,7 +40,8 @@ def run(cowbridge_executable: str) -> Iterator[LedgerRun]:
 
 
 def test_no_position_has_two_final_entries(run: LedgerRun) -> None:
-    assert [name for name in run.chargers if not run.record_final_hashes(name)] == []
+    for name in run.chargers:
+        run.wait_for_export(name)
     assert run.final_hashes
     assert [position for position, hashes in run.final_hashes.items() if len(hashes) > 1] == []
 
@@ -52,13 +53,13 @@ def test_no_receipt_loses_finality_or_is_disputed(run: LedgerRun) -> None:
 
 
 def test_nobody_is_convicted(run: LedgerRun) -> None:
-    assert [name for name in run.chargers if run.deployment.record_status(name)["convicted"]] == []
+    assert [name for name in run.chargers if run.wait_for_status(name)["convicted"]] == []
 
 
 def test_every_receipt_is_booked_once(run: LedgerRun) -> None:
     counts = Counter((session["charger"], session["sequence"]) for session in run.list_sessions())
     print(f"\n{run.loss=} {run.office_fault=} session_count={len(counts)} fault_count={len(run.history.faults)}")
-    assert set(REMOTE_STATES) <= {receipt.charger for receipt in run.receipts}
+    assert run.has_remote_receipts()
     assert run.list_unbooked_receipts() == []
     assert set(counts.values()) == {1}
 

@@ -8,8 +8,8 @@ from collections.abc import Callable
 
 import money_checks as checks
 import pytest
-from money_history import LIMITED_PHONE, SHARED_MEMBER, MoneyHistory, Offer
-from money_run import MoneyRun
+from money_history import LIMITED_PHONE, SHARED_MEMBER, MoneyHistory
+from money_run import MIN_PRICE_COUNT, MoneyRun
 
 pytest_plugins = ["office_fixtures"]
 
@@ -22,7 +22,7 @@ def history(cowbridge_executable: str) -> MoneyHistory:
 
 
 def test_run_has_tariffs_contested_vouchers_and_reserve_grants(history: MoneyHistory) -> None:
-    assert len({checks.get_price(sale.receipt) for sale in history.sales}) > 3
+    assert len({checks.get_price(sale.receipt) for sale in history.sales}) >= MIN_PRICE_COUNT
     assert len(history.voucher_claims) > len(history.redemptions) > 0
     assert any(answer["parts_wh"] for answer in history.reserve_answers)
     assert history.closed_payouts
@@ -38,8 +38,8 @@ def test_nothing_crashes(history: MoneyHistory) -> None:
 
 
 def lower_shown_prices(history: MoneyHistory) -> None:
-    for receipt, offers in history.sales:
-        offers[:] = [Offer(offers[-1].requested_wh, checks.get_price(receipt) - 1)]
+    for receipt, offers, _ in history.sales:
+        offers[:] = [offers[-1]._replace(price_minor_per_kwh=checks.get_price(receipt) - 1)]
 
 
 def change_booked_debit(history: MoneyHistory) -> None:
