@@ -415,7 +415,7 @@ A model that had changed none of these tests read them, and ran nothing.
 | Test | What it no longer shows |
 | --- | --- |
 | `validator_that_requires_a_charger_makes_it_apply_the_valley_only_after_a_stall` | That the charger waits four days: it may begin after two. The upper bound is stricter, 8 days instead of 12 |
-| `check_price_paid_is_at_most_price_shown` (new) | For a cloned wallet, any unanswered offer at that charger covers a receipt, whatever its time. Other drivers' answered sales are checked against their own offers |
+| `check_price_paid_is_at_most_price_shown` (new) | For a cloned wallet, any unanswered offer at that charger covers a receipt, however old it is. Since the reading, an offer that began after a phone got the receipt does not. Other drivers' answered sales are checked against their own offers |
 | The model's two abandonment counterexamples, now positive tests | The remedy differs: the validators still decide the other branch, and only an office with the seal refuses it. The tests assert both, and an expected failure covers the office without the seal |
 
 ### Rust tests tightened after the reading
@@ -426,6 +426,17 @@ A model that had changed none of these tests read them, and ran nothing.
 | `contact_runs_during_the_slices_of_a_backlog_…` | It looked for the answer only after the last slice, in an office with no entries | With four final sales unbooked, a contact is answered for each entry but the last, while the backlog remains. A whole refresh of the same backlog answers none |
 | `trial_that_starts_while_the_stations_are_offline_needs_a_sale` | It waited for an exact contact count, so an extra contact caused a timeout | After each of three visits it waits for a higher count, with 0 sales. It passed 20 of 20 runs |
 | `flood_makes_no_charger_apply_a_further_valley_after_days` (expected failure) | Any panic satisfied it | It expects the message that charger 5 applies an optional valley. The run continues after that, so any other violation fails the test. Forwarding the panic's message did not work: a scoped thread replaces it |
+
+### Process tests that depended on timing
+
+| Test | The finding | What it does now | Runs that passed |
+| --- | --- | --- | --- |
+| `test_money.py` | The counts of prices, contested vouchers and reserve grants depend on the scheduler | It extends the load until all are met. Two of four further runs with `ROBUSTNESS_ROUNDS=0` needed that, and all four passed | 36 of 37 |
+| `test_ledger.py` | Each export had one attempt, a status could be missing, and nothing awaited receipts at E, F and G | It runs further rounds until each condition holds | 16 of 17 |
+| `rolling_upgrade.py --by-phone` | The limit of an installation counted only phone steps | It fails only after both 200 attempts and 600 s | 4 of 4 |
+| `test_carried_upgrade.py` | The four pairs of old and new releases depend on timing | Unchanged: it needs one sale per pair, and the fewest in those four runs were 247 | |
+
+Both failures came at the same moment, in `enroll-charger`: the virtual machine was resumed after a pause, and its clock was stepped. An office treats that as a reboot, so a process test with an office can fail if the clock is stepped during it.
 
 ### As strict, or stricter
 
