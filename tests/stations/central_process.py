@@ -1,6 +1,7 @@
 """The central system as a child process, on the file-backed ledger of the `file_ledger` example."""
 
 import json
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -30,11 +31,15 @@ class CentralProcess:
     def __init__(self, executable: str, directory: Path) -> None:
         self.executable = executable
         self.directory = directory
-        self.address = "127.0.0.1:0"
+        # This socket never listens. It keeps other programs from getting the port between two starts.
+        self.port_reservation = socket.socket()
+        self.port_reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self.port_reservation.bind(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self.port_reservation.getsockname()[1]}"
         self.process: subprocess.Popen[str]
 
     def start(self, report_timeout_s: int = 180) -> None:
-        """Start the process, on the same port as before if it has run."""
+        """Start the process, always on the same port."""
         config = CONFIG.format(address=self.address, password=PASSWORD, report_timeout_s=report_timeout_s)
         (self.directory / "ocpp.toml").write_text(config)
         with (self.directory / "log").open("a") as log:
@@ -42,8 +47,7 @@ class CentralProcess:
             self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True)
         assert self.process.stdout
         with self.process.stdout as output:
-            self.address = output.readline().strip()
-        assert self.address, "the process exited before it listened"
+            assert output.readline().strip() == self.address, f"the process does not listen: {self.read_log()}"
 
     def kill(self) -> None:
         self.process.kill()

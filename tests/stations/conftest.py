@@ -18,6 +18,7 @@ def central(central_executable: str, tmp_path: Path) -> Iterator[CentralProcess]
     process.start()
     yield process
     process.kill()
+    process.port_reservation.close()
 
 
 @pytest.fixture(params=["1.6", "2.0.1"])
