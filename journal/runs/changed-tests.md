@@ -452,3 +452,10 @@ Both failures came at the same moment, in `enroll-charger`: the virtual machine 
 | `check_irreversibility`, `has_converged`, the lifecycle swarm, the price floors of `check`, the swarm of distant liars, the named errors | Stricter |
 
 Not read: the Kotlin and app tests, `scripts/test` apart from its steps, most inline test modules, the helper functions of the files that were split, the testbed's source apart from its late ledger, and most new Rust tests. Moved Rust tests were compared by name and body with a script. Assertions that were both added and changed within the range were read only in `requested_statements.rs`, the upgrade rehearsal and the price check.
+
+## Two failures that did not repeat
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `silent_validators_are_replaced_beyond_the_founding_slack`: the first sale was not final | About 5,000 repetitions passed. The virtual machine had been paused during that run, and its clock stepped. That ends the office's lease, as a reboot does. Removing the lease after the first or third installed charger gives the same result, with the alarm that names `office validators start` | A simulated machine has a fixed boot time. A step of the real clock can still fail a test on real processes |
+| `test_stop_is_not_acknowledged_unless_it_is_stored`: `Address already in use` | Another program took the port between two starts | The fixture holds the port |

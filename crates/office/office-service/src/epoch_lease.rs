@@ -20,17 +20,10 @@ const MAX_CLOCK_STEP_S: u64 = 2;
 /// A keyed hash of the next unclaimed number. Another user of the machine can neither read nor compute it.
 type Token = [u8; 16];
 
-/// Returns the kernel's wall clock less its uptime. Only a step of the clock changes it; slewing and suspending do not.
-fn read_boot_time() -> io::Result<i64> {
-    let text = fs::read_to_string("/proc/stat")?;
-    let boot_time = text.lines().find_map(|line| line.strip_prefix("btime ")?.parse().ok());
-    boot_time.ok_or_else(|| io::Error::other("/proc/stat has no btime"))
-}
-
 /// Fails if the clock has been stepped since the last call for `file`, and then deletes it at `path`, because the step
 /// may be reverted.
-fn update_boot_time(file: &File, path: &Path) -> io::Result<()> {
-    let (boot_time, mut bytes) = (read_boot_time()?, [0; _]);
+fn update_boot_time(machine: &Machine, file: &File, path: &Path) -> io::Result<()> {
+    let (boot_time, mut bytes) = (machine.read_boot_time()?, [0; _]);
     // A new file has none, and neither has one of release 0.3.0.
     let stored_time = file.read_exact_at(&mut bytes, BOOT_TIME_OFFSET).ok().map(|()| i64::from_le_bytes(bytes));
     if stored_time.is_some_and(|time| time.abs_diff(boot_time) > MAX_CLOCK_STEP_S) {
@@ -73,7 +66,8 @@ impl SharedMemoryLease {
         let path = self.get_path(Epoch::from_record(number));
         let file = OpenOptions::new().read(true).write(true).create_new(true).mode(0o600).open(&path);
         let write_file = |file: File| {
-            update_boot_time(&file, &path).and_then(|()| file.write_all_at(&self.compute_token(number), 0))
+            update_boot_time(&self.machine, &file, &path)
+                .and_then(|()| file.write_all_at(&self.compute_token(number), 0))
         };
         if let Err(error) = file.and_then(write_file) {
             tracing::warn!(%error, ?path, "cannot share the epoch; each start of the office will begin a new one");
@@ -85,7 +79,7 @@ impl SharedMemoryLease {
         let path = self.get_path(epoch);
         let file = OpenOptions::new().read(true).write(true).open(&path)?;
         file.try_lock()?;
-        update_boot_time(&file, &path)?;
+        update_boot_time(&self.machine, &file, &path)?;
         Ok(file)
     }
 

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 use parking_lot::Mutex;
 use rand::distr::{Distribution, StandardUniform};
@@ -9,6 +10,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 const SHARED_MEMORY_DIRECTORY: &str = "/dev/shm";
+const SIMULATED_BOOT_TIME: i64 = 1_700_000_000;
 
 /// The default is the real machine. Clones share a simulated one.
 #[derive(Clone, Default)]
@@ -28,6 +30,17 @@ impl Machine {
     /// Returns a directory that a reboot empties.
     pub fn get_lease_directory(&self) -> &Path {
         self.0.as_ref().map_or(Path::new(SHARED_MEMORY_DIRECTORY), |machine| &machine.lease_directory)
+    }
+
+    /// Returns the kernel's wall clock less its uptime. Only a step of the clock changes it; slewing and suspending do
+    /// not.
+    pub(crate) fn read_boot_time(&self) -> io::Result<i64> {
+        if self.0.is_some() {
+            return Ok(SIMULATED_BOOT_TIME);
+        }
+        let text = fs::read_to_string("/proc/stat")?;
+        let boot_time = text.lines().find_map(|line| line.strip_prefix("btime ")?.parse().ok());
+        boot_time.ok_or_else(|| io::Error::other("/proc/stat has no btime"))
     }
 
     pub(crate) fn draw_random<T>(&self) -> T
