@@ -191,6 +191,7 @@ Measurements and reviews.
 - [What broke at full size](runs/scale.md)
 - [Runs at three and ten times the size](runs/ten-times-the-size.md)
 - [The large runs of release 0.5.0](runs/large-runs-0.5.0.md)
+- [New seeds on release 0.5.0](runs/final-seeds-0.5.0.md)
 - [Where the time goes at full size](runs/where-the-time-goes.md)
 - [Release 0.5.0 as a new user](runs/independent-check-0.5.0-guides.md)
 - [Release 0.5.0: certificates, pruning and successor logs](runs/independent-check-0.5.0-ledger.md)

@@ -43,6 +43,8 @@ With 400,000 members and 40,000 apps only the new code ran, once, and missed bot
 
 The whole suite of the office service also ran once with slices of one entry. One test of 534 failed: balances were committed before the mirror had their entries. Each slice that stores balances now updates the mirror first.
 
+On an idle machine, with 160,000 members and 40,000 apps, three alternating runs each: the parent of 8edc2f87 booked in 36.1 s (33.0 to 37.8), and dfea79e0 in 46.9 s (42.4 to 49.9), which is 30% longer. Timeouts of collections fell from 16 to 21% to none, and peak memory from 5.3 to 5.6 GB to 2.1 GB. Both ran the newer `open_apps`. Generating 400,000 members did not finish within a timeout of 300 s.
+
 ## Not done
 
 - Collections still miss 300 ms. Two stages of a refresh and several duties visit every charger in one step. A second thread that waits for the backlog books slices too, so a collection can queue behind two.

@@ -40,6 +40,13 @@ fn promises_hold_under_tariffs() {
     check_seeds(&Vec::from_iter(read_seeds(0..30)), |seed| add_tariffs(draw_replay(seed)));
 }
 
+/// An open bug, not traced. The office is restored without a mirror.
+#[test]
+#[should_panic(expected = "driver_id=D024 has granted_wh=223400 in balances.csv and 200000 in grants.csv")]
+fn granted_credit_equals_the_recorded_grants_after_a_restore() {
+    check_seeds(&[95_015], |seed| add_tariffs(draw_replay(seed)));
+}
+
 #[test]
 fn tariff_at_the_base_price_changes_no_transfer() {
     // These have no allowance, so their wallets move surplus credit.

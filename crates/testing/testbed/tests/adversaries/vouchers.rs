@@ -210,6 +210,20 @@ fn promises_hold_while_drivers_buy_vouchers() {
     check_seeds(&Vec::from_iter(read_seeds(0..24)), draw_voucher_replay);
 }
 
+/// An open bug, not traced.
+#[test]
+#[should_panic(expected = "sequence=33 of log=3 was final at time=1350000, but not at observer=3")]
+fn entry_becomes_final_at_its_origin_within_the_drain() {
+    check_seeds(&[95_004], draw_voucher_replay);
+}
+
+/// An open bug, not traced.
+#[test]
+#[should_panic(expected = "sequence=72 of log=6 was final at time=1495384, but not at observer=9")]
+fn entry_becomes_final_at_every_observer_within_the_drain() {
+    check_seeds(&[95_022], draw_voucher_replay);
+}
+
 #[test]
 fn check_fails_if_a_run_redeems_a_voucher_twice() {
     let replay = draw_voucher_replay(2);

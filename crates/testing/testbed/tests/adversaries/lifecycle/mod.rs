@@ -78,6 +78,13 @@ fn honest_logs_converge_after_rare_events_during_a_rollout() {
     check_swarm(0..96, Theme::Rollout, &["sales", "forced_starts", "convictions"]);
 }
 
+/// An open bug, not traced.
+#[test]
+#[should_panic(expected = "log=4 stalls with own_length=Ok(69)")]
+fn last_entries_of_an_honest_log_become_final_during_a_rollout() {
+    run_script(&draw_script(95_030, Theme::Rollout)).unwrap();
+}
+
 #[test]
 fn honest_chargers_continue_after_rare_events_around_abandonments() {
     let counter_names =
