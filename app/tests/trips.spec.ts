@@ -39,6 +39,8 @@ test("stops share the credit, are sent from any charger, and outlast an earlier 
   await expectCards(driver, /90\skWh on its way/, /30\skWh on its way/, /You need 70\skWh more/);
   await driver.page.getByRole("button", { name: "Cancel this stop" }).last().tap();
   await expectCards(driver, /90\skWh/, /30\skWh/);
+  // An online app would learn of the arrival from the office.
+  await driver.disconnectOffice();
   await driver.advanceDays(2);
   await cooperative.sendCourier();
   await driver.advanceDays(4);
