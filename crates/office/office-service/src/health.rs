@@ -79,6 +79,14 @@ fn list_payout_alarms(treasury: &Treasury) -> anyhow::Result<Vec<Alarm>> {
         );
         alarms.push(Alarm { kind: AlarmKind::MisdatedSales, subject: charger, message });
     }
+    for (charger, period, entries) in MisdatedSales::new(treasury).list_closed_sales()? {
+        let message = format!(
+            "Period {period} was closed with sales of {charger} that have impossible dates or prices: entries \
+             {entries}. That payout is withheld unless it is paid. Correct it with `office correct-payout` if needed, \
+             and decide it with `office release-payout`"
+        );
+        alarms.push(Alarm { kind: AlarmKind::MisdatedSales, subject: charger, message });
+    }
     Ok(alarms)
 }
 

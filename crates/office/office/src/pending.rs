@@ -1,7 +1,7 @@
 //! Payments and closes that have reached the office and are not final yet.
 
 use cowbridge_ledger::{LogState, Posting, PostingKind};
-use cowbridge_node::RateReader;
+use cowbridge_node::{AppliedEntry, RateReader};
 use cowbridge_protocol::{ChargerId, Claim, DriverId, RecordNumber, SaleTerms};
 use serde::{Deserialize, Serialize};
 
@@ -64,22 +64,29 @@ impl<'a> PendingEntries<'a> {
         Self { office }
     }
 
-    /// Returns the sales in the held entries of `charger` that the books have not applied. The list ends at the
-    /// first entry that is invalid or, unless the log is abandoned, cites something unknown.
+    /// Visits the held entries after `state`, up to the first that is invalid or, unless the log is abandoned, cites
+    /// something unknown.
+    pub fn replay_held_entries(self, state: &LogState, visit: impl FnMut(AppliedEntry)) {
+        let (replica, log) = (self.office.node.get_replica(), state.get_log());
+        let length = replica.get_held_length(log);
+        if let Some(hash) = replica.get_hash(log, length) {
+            let partial_state = replica.get_directory().is_abandoned(log).then(|| state.clone().into_partial());
+            self.office.node.replay_claim(partial_state.as_ref().unwrap_or(state), Claim { length, hash }, visit);
+        }
+    }
+
+    /// Returns the sales in the held entries of `charger` that the books have not applied.
     pub fn list_pending_sales(self, charger: ChargerId) -> PendingSales {
         let (replica, mut sessions, mut closes) =
             (self.office.node.get_replica(), Vec::<PendingSession>::new(), Vec::new());
-        let (directory, length) = (replica.get_directory(), replica.get_held_length(charger));
-        let Some((state, hash)) =
-            self.office.books.states.get(charger.to_index()).zip(replica.get_hash(charger, length))
-        else {
+        let directory = replica.get_directory();
+        let Some(state) = self.office.books.states.get(charger.to_index()).filter(|_| replica.has_log(charger)) else {
             return PendingSales::default();
         };
         let mut debt_changes = Vec::new();
         let (mut rates, resolve_terms) =
             (RateReader::new(replica, charger), directory.get_charger_tariffs(charger).resolve_terms());
-        let partial_state = directory.is_abandoned(charger).then(|| state.clone().into_partial());
-        self.office.node.replay_claim(partial_state.as_ref().unwrap_or(state), Claim { length, hash }, |entry| {
+        self.replay_held_entries(state, |entry| {
             debt_changes.extend(list_debt_changes(entry.sequence, entry.postings, entry.state));
             let start_time = directory.get_roster().start_time + 60 * i64::from(entry.state.get_minute());
             for &Posting { driver, ref kind } in entry.postings {

@@ -14,6 +14,10 @@ pub const MAX_TARIFF_DELAY_S: i64 = 30 * 86_400;
 /// A quote precedes its entry by up to two minutes, and the entry's time is rounded to the minute.
 const QUOTE_OFFSETS_S: [i64; 5] = [0, -60, -120, -180, 60];
 
+/// A signing time and a record number, which orders the records of one second.
+type SigningKey = (i64, RecordNumber);
+const MAX_SIGNING_KEY: SigningKey = (i64::MAX, RecordNumber::MAX);
+
 /// Superseded records stay, because entries cite them.
 #[derive(Clone, Default)]
 pub struct Tariffs {
@@ -112,37 +116,37 @@ impl Directory {
 }
 
 impl<'a> ChargerTariffs<'a> {
-    /// Lists the assignments that decide the tariff of `connector` for a party that holds those signed by `known_time`:
+    /// Lists the assignments that decide the tariff of `connector` for a party that holds those up to `known_key`:
     /// the charger's own, and then the default one.
     fn list_deciding_assignments(
         &self,
         connector: u16,
         time: i64,
-        known_time: i64,
+        known_key: SigningKey,
     ) -> impl Iterator<Item = (RecordNumber, &'a TariffAssignment)> {
         [true, false].into_iter().filter_map(move |is_specific| {
-            self.assignments.iter().copied().find(|(_, it)| {
+            self.assignments.iter().copied().find(|&(number, it)| {
                 it.chargers.is_some() == is_specific
                     && [0, connector].contains(&it.connector)
-                    && it.signing_time <= known_time
+                    && (it.signing_time, number) <= known_key
                     && it.start_time <= time.max(it.signing_time)
             })
         })
     }
 
-    fn find_known_name(&self, connector: u16, time: i64, known_time: i64) -> Option<&'a str> {
-        self.list_deciding_assignments(connector, time, known_time).find_map(|(_, it)| it.name.as_deref())
+    fn find_known_name(&self, connector: u16, time: i64, known_key: SigningKey) -> Option<&'a str> {
+        self.list_deciding_assignments(connector, time, known_key).find_map(|(_, it)| it.name.as_deref())
     }
 
     /// Returns the name in the assignment that stands for `connector`. It ignores the default tariff.
     pub fn find_assigned_name(&self, connector: u16, time: i64) -> Option<&'a str> {
-        let (_, assignment) = self.list_deciding_assignments(connector, time, i64::MAX).next()?;
+        let (_, assignment) = self.list_deciding_assignments(connector, time, MAX_SIGNING_KEY).next()?;
         assignment.chargers.as_ref().and(assignment.name.as_deref())
     }
 
     /// Returns the tariff of `connector`. Connector 0 has that of the connectors without an assignment of their own.
     pub fn find_tariff(&self, connector: u16, time: i64) -> Option<(RecordNumber, &'a NamedTariff)> {
-        self.tariffs.find_tariff(self.find_known_name(connector, time, i64::MAX)?)
+        self.tariffs.find_tariff(self.find_known_name(connector, time, MAX_SIGNING_KEY)?)
     }
 
     /// Returns the rate of a session that starts at `time`, or `None` for the base price.
@@ -169,7 +173,7 @@ impl<'a> ChargerTariffs<'a> {
 
     /// Lists the records that decide the price of `connector` at `time`, each with its signing time.
     pub fn list_deciding_records(&self, connector: u16, time: i64) -> Vec<(RecordNumber, i64)> {
-        let assignments = self.list_deciding_assignments(connector, time, i64::MAX);
+        let assignments = self.list_deciding_assignments(connector, time, MAX_SIGNING_KEY);
         let tariff = self.find_tariff(connector, time).map(|(number, tariff)| (number, tariff.signing_time));
         tariff.into_iter().chain(assignments.map(|(number, it)| (number, it.signing_time))).collect()
     }
@@ -224,11 +228,12 @@ impl<'a> ChargerTariffs<'a> {
             }
             id.is_none()
         };
-        let signing_times = self.assignments.iter().map(|(_, it)| it.signing_time.max(due_time));
-        let known_times = BTreeSet::from_iter(signing_times.chain([due_time]));
+        let due_key = (due_time, RecordNumber::MAX);
+        let signing_keys = self.assignments.iter().map(|&(number, it)| (it.signing_time, number).max(due_key));
+        let known_keys = BTreeSet::from_iter(signing_keys.chain([due_key]));
         self.list_connectors().into_iter().any(|connector| {
             QUOTE_OFFSETS_S.into_iter().map(|offset_s| time + offset_s).any(|time| {
-                let mut names = known_times.iter().map(|&known| self.find_known_name(connector, time, known));
+                let mut names = known_keys.iter().map(|&known| self.find_known_name(connector, time, known));
                 names.any(|name| is_plausible_under(name, time))
             })
         })

@@ -52,6 +52,7 @@ impl Bookkeeper {
             .apply_host_payouts(self.office.get_node().get_replica().get_directory(), time)?;
         Payouts::new(&self.treasury).withhold_unpaid_payouts(time)?;
         self.store_late_entries()?;
+        cowbridge_treasury::MisdatedSales::new(&self.treasury).check_late_sales(&self.office, time)?;
         SessionIndex::new(&self.treasury).book_late_closes(time)?;
         self.load_retirements()?;
         self.load_compensations()

@@ -18,7 +18,7 @@ use crate::host_changes::{
 use crate::retirements::list_alarm_kinds;
 
 /// Lets a phone buy at C5. The clocks of the charger and of the phone are behind by `lags_s`.
-fn plug_in_with_lags(cooperative: &mut Cooperative, phone: usize, requested_wh: u32, lags_s: [i64; 2]) {
+pub fn plug_in_with_lags(cooperative: &mut Cooperative, phone: usize, requested_wh: u32, lags_s: [i64; 2]) {
     let time = cooperative.advance_time(60);
     let [charger_time, time] = lags_s.map(|lag_s| time - lag_s);
     let (phone, charger) = (&mut cooperative.phones[phone], &mut cooperative.chargers[5]);

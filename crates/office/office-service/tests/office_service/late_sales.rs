@@ -30,7 +30,7 @@ fn create_cooperative() -> Cooperative {
 }
 
 /// Retires C5 behind a closed road.
-fn retire_charger(cooperative: &mut Cooperative) {
+pub fn retire_charger(cooperative: &mut Cooperative) {
     schedule_retirement(cooperative, "C5", 0);
     assert_eq!(cooperative.call(RunDuties).retired_chargers, ["C5"]);
     cooperative.visit_office(1);

@@ -38,6 +38,7 @@ mod lost_refunds;
 mod lost_repayments;
 mod mirror_ledgers;
 mod mirrors;
+mod misdated_sales;
 mod new_logs;
 mod payout_audit;
 mod phones;

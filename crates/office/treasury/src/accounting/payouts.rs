@@ -179,8 +179,8 @@ impl<'a> Payouts<'a> {
         }
     }
 
-    /// Withholds the unpaid payouts of chargers that were convicted after the close. A payout that holds a release has
-    /// been decided on.
+    /// Withholds the unpaid payouts of chargers that were convicted after the close, or whose misdated sales were found
+    /// after it. A payout that holds a release has been decided on.
     pub fn withhold_unpaid_payouts(self, time: i64) -> Result<()> {
         Withholdings::new(self.treasury, time).withhold_unpaid_payouts()
     }
@@ -195,10 +195,15 @@ impl<'a> Payouts<'a> {
             // Version 0.3.0 has withheld payouts without this.
             Withholdings::new(self.treasury, time).reimburse_deducted_closes(charger)?;
         }
+        let has_decided_sales = crate::MisdatedSales::new(self.treasury).decide_closed_sales(charger)?;
         let amount_minor = self.treasury.query_row(sql, [charger])?;
         if amount_minor == 0 {
-            // An error would roll back a reimbursement of all that was withheld.
-            return if withheld_minor > 0 { Ok(0) } else { Err(TreasuryError::NothingWithheld(name.into())) };
+            // An error would roll back that decision, or a reimbursement of all that was withheld.
+            return if withheld_minor > 0 || has_decided_sales {
+                Ok(0)
+            } else {
+                Err(TreasuryError::NothingWithheld(name.into()))
+            };
         }
         if !is_forfeited {
             Hosts::new(self.treasury).attribute_release(charger, amount_minor)?;

@@ -40,7 +40,8 @@ impl<'a> Withholdings<'a> {
     /// See [`crate::Payouts::withhold_unpaid_payouts`]. A host's debt stays payable.
     pub fn withhold_unpaid_payouts(self) -> Result<()> {
         let sql = format!(
-            "{PAYABLES_SQL} WHERE file_id IS NULL AND reference IS NULL AND standing = 'convicted'
+            "{PAYABLES_SQL} WHERE file_id IS NULL AND reference IS NULL
+             AND (standing = 'convicted' OR (payables.charger, payables.period) IN (SELECT charger, period FROM undecided_late_sales))
              AND (SELECT released_minor FROM payouts WHERE period = payables.period AND charger = payables.charger) = 0
              ORDER BY period, id"
         );

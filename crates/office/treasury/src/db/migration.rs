@@ -1,10 +1,12 @@
 //! Creates the schema, and migrates databases of earlier schema versions.
 
 use crate::accounting::hosts::Hosts;
-use crate::db::schema::{APPEND_ONLY_TABLES, VERSION_2_FILES, VERSION_3_FILES, VERSION_4_FILES, VERSION_5_FILES};
+use crate::db::schema::{
+    APPEND_ONLY_TABLES, VERSION_2_FILES, VERSION_3_FILES, VERSION_4_FILES, VERSION_5_FILES, VERSION_6_FILES,
+};
 use crate::{Account, Disputes, Journal, NetworkReports, OpeningBalances, Periods, Prices, Result, Treasury};
 
-pub(crate) const SCHEMA_VERSION: u32 = 5;
+pub(crate) const SCHEMA_VERSION: u32 = 6;
 
 type Conversion = fn(&Treasury) -> Result<()>;
 
@@ -63,7 +65,8 @@ impl<'a> Migration<'a> {
         for (operation, table) in guards.clone() {
             self.treasury.execute_batch(&format!("DROP TRIGGER IF EXISTS refuse_{operation}_{table}"))?;
         }
-        for (version, files) in [(3, VERSION_3_FILES), (4, VERSION_4_FILES), (5, VERSION_5_FILES)] {
+        for (version, files) in [(3, VERSION_3_FILES), (4, VERSION_4_FILES), (5, VERSION_5_FILES), (6, VERSION_6_FILES)]
+        {
             if version > stored_version {
                 self.execute_files(files)?;
             }

@@ -31,7 +31,7 @@ pub(crate) const VERSION_4_FILES: &[&str] = &[
     include_str!("schema/version_4/office.sql"),
 ];
 
-/// One file for each topic. Each alters tables of version 4 and converts their rows.
+/// Released, and so never edited. Each alters tables of version 4 and converts their rows.
 pub(crate) const VERSION_5_FILES: &[&str] = &[
     include_str!("schema/version_5/banking.sql"),
     include_str!("schema/version_5/accounting.sql"),
@@ -44,6 +44,9 @@ pub(crate) const VERSION_5_FILES: &[&str] = &[
     include_str!("schema/version_5/languages.sql"),
     include_str!("schema/version_5/period_closes.sql"),
 ];
+
+/// One file for each topic. Each alters tables of version 5 and converts their rows.
+pub(crate) const VERSION_6_FILES: &[&str] = &[include_str!("schema/version_6/sale_dates.sql")];
 
 /// Triggers refuse to update or delete their rows.
 pub(crate) const APPEND_ONLY_TABLES: &[&str] = &[

@@ -177,6 +177,7 @@ impl<'a> LateSaleIndex<'a> {
         self.treasury.execute_batch(
             "DELETE FROM late_sales
              WHERE state != 'accepted' AND sequence < (SELECT length FROM cursors WHERE charger = late_sales.charger);
+             DELETE FROM late_sale_checks WHERE (charger, sequence) NOT IN (SELECT charger, sequence FROM late_sales);
              DELETE FROM late_closes
              WHERE state != 'accepted' AND sequence < (SELECT length FROM cursors WHERE charger = late_closes.charger)",
         )

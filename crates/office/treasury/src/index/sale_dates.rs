@@ -1,66 +1,74 @@
 //! Finds sales whose dates are impossible. A date selects the payout and VAT rates, and only the charger vouches for it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 
-use cowbridge_ledger::PostingKind;
-use cowbridge_office::Office;
-use cowbridge_protocol::ChargerId;
+use cowbridge_ledger::{LogState, PostingKind};
+use cowbridge_node::{AppliedEntry, RateReader};
+use cowbridge_office::{Office, OfficeError, PendingEntries};
+use cowbridge_protocol::{ChargerId, ChargerTariffs, RateId};
 
-use crate::{DAY_S, NetworkReports, Result, Treasury};
+use crate::{DAY_S, NetworkReports, Payouts, Result, Treasury};
 
 /// Covers drift, and a clock that is set to the wrong time zone.
 const CLOCK_TOLERANCE_S: i64 = DAY_S;
 
-/// Checks the postings of one refresh, in the order of each log.
-pub(crate) struct DateChecker<'a> {
-    treasury: &'a Treasury,
+/// A payment whose date and rate are checked.
+pub(crate) struct CheckedSale {
+    /// By the charger's clock.
+    pub start_time: i64,
+    pub rate_id: Option<RateId>,
+    pub is_plausible: bool,
+}
+
+/// Checks the entries of one log, in their order. Every sale that is booked passes through [`Self::check_entry`].
+pub(crate) struct SaleChecker<'a> {
     office: &'a Office,
     /// Between the office's clock and that of its validators, so that neither alone puts a date in the future.
     present: RangeInclusive<i64>,
-    citation_times: HashMap<ChargerId, i64>,
+    tariffs: ChargerTariffs<'a>,
+    rates: RateReader<'a>,
+    /// When the office signed the newest grant that the entries so far cite.
+    pub citation_time: i64,
 }
 
-impl<'a> DateChecker<'a> {
-    pub fn new(treasury: &'a Treasury, office: &'a Office, time: i64) -> Result<Self> {
-        let citation_times = treasury.query_rows("SELECT * FROM citation_times", [])?.into_iter().collect();
-        Ok(Self { treasury, office, present: NetworkReports::new(treasury).bound_time(time)?, citation_times })
+impl<'a> SaleChecker<'a> {
+    pub fn new(office: &'a Office, charger: ChargerId, present: RangeInclusive<i64>, citation_time: i64) -> Self {
+        let replica = office.get_node().get_replica();
+        let (tariffs, rates) =
+            (replica.get_directory().get_charger_tariffs(charger), RateReader::new(replica, charger));
+        Self { office, present, tariffs, rates, citation_time }
     }
 
-    /// Withholds the charger's payout for the open period.
-    pub fn mark_sale(&self, charger: ChargerId, sequence: u32) -> Result<()> {
-        let sql = "INSERT OR IGNORE INTO misdated_sales SELECT ?, period, ? FROM open_period";
-        self.treasury.execute(sql, (charger, sequence)).map(drop)
+    fn is_plausible_date(&self, start_time: i64) -> bool {
+        (self.citation_time - CLOCK_TOLERANCE_S..=self.present.end() + CLOCK_TOLERANCE_S).contains(&start_time)
     }
 
-    /// `entry_time` is by the charger's clock.
-    pub fn check_posting(
-        &mut self,
-        charger: ChargerId,
-        sequence: u32,
-        entry_time: i64,
-        kind: &PostingKind,
-    ) -> Result<()> {
-        let citation_time = self.citation_times.get(&charger).copied().unwrap_or(0);
-        match *kind {
-            PostingKind::Deposit { record, .. } => {
-                let time = self.office.get_registry()?.find_grant(record).and_then(|(_, grant)| grant.time);
-                // A grant from the future was signed under a wrong clock of the office.
-                let new_times = citation_time + 1..=self.present.start() + CLOCK_TOLERANCE_S;
-                if let Some(time) = time.filter(|time| new_times.contains(time)) {
-                    self.citation_times.insert(charger, time);
-                    self.treasury.execute("REPLACE INTO citation_times VALUES (?, ?)", (charger, time))?;
+    /// Returns `None` if `entry` has no payment.
+    pub fn check_entry(&mut self, entry: &AppliedEntry) -> Result<Option<CheckedSale>> {
+        let roster_time = self.office.get_node().get_replica().get_directory().get_roster().start_time;
+        let (start_time, mut sale) = (roster_time + 60 * i64::from(entry.state.get_minute()), None);
+        for posting in entry.postings {
+            match posting.kind {
+                PostingKind::Deposit { record, .. } => {
+                    let time = self.office.get_registry()?.find_grant(record).and_then(|(_, grant)| grant.time);
+                    // A grant from the future was signed under a wrong clock of the office.
+                    let time = time.filter(|&time| time <= self.present.start() + CLOCK_TOLERANCE_S);
+                    self.citation_time = self.citation_time.max(time.unwrap_or(0));
                 }
+                PostingKind::Payment { .. } => {
+                    let rate_id = self.rates.read_rate_id(entry.sequence);
+                    let rate_id = rate_id.map_err(|_| OfficeError::LedgerIncomplete { log_count: 1 })?;
+                    let offset_minutes = entry.state.get_last_report().map_or(0, |it| it.report.clock_offset_minutes);
+                    let is_clock_unset = start_time + 60 * i64::from(offset_minutes) <= roster_time;
+                    let is_plausible = self.is_plausible_date(start_time)
+                        && self.tariffs.is_plausible_selection(rate_id, start_time, is_clock_unset);
+                    sale = Some(CheckedSale { start_time, rate_id, is_plausible });
+                }
+                _ => {}
             }
-            PostingKind::Payment { .. }
-                if !(citation_time - CLOCK_TOLERANCE_S..=self.present.end() + CLOCK_TOLERANCE_S)
-                    .contains(&entry_time) =>
-            {
-                self.mark_sale(charger, sequence)?;
-            }
-            _ => {}
         }
-        Ok(())
+        Ok(sale)
     }
 }
 
@@ -74,6 +82,74 @@ impl<'a> MisdatedSales<'a> {
         Self { treasury }
     }
 
+    /// Withholds the charger's payout for the open period.
+    pub(crate) fn mark_sale(self, charger: ChargerId, sequence: u32) -> Result<()> {
+        let sql = "INSERT OR IGNORE INTO misdated_sales SELECT ?, period, ? FROM open_period";
+        self.treasury.execute(sql, (charger, sequence)).map(drop)
+    }
+
+    /// Returns the [`SaleChecker::citation_time`] at the cursor of each log.
+    pub(crate) fn load_citation_times(self) -> Result<HashMap<ChargerId, i64>> {
+        Ok(self.treasury.query_rows("SELECT * FROM citation_times", [])?.into_iter().collect())
+    }
+
+    /// Checks each late sale once, while the office holds its entry. Call it before late sales are booked.
+    pub fn check_late_sales(self, office: &Office, time: i64) -> Result<()> {
+        let sql = "SELECT charger, sequence, late.start_time, close_time
+                   FROM late_sales AS late LEFT JOIN sessions USING (charger, sequence) LEFT JOIN periods USING (period)
+                   WHERE (charger, sequence) NOT IN (SELECT charger, sequence FROM late_sale_checks)";
+        let mut logs = BTreeMap::<ChargerId, BTreeMap<u32, (i64, Option<i64>)>>::new();
+        for (charger, sequence, start_time, close_time) in self.treasury.query_rows(sql, [])? {
+            logs.entry(charger).or_default().insert(sequence, (start_time, close_time));
+        }
+        let (replica, present) =
+            (office.get_node().get_replica(), NetworkReports::new(self.treasury).bound_time(time)?);
+        for (charger, sales) in logs.into_iter().filter(|&(charger, _)| replica.has_log(charger)) {
+            let (mut checker, mut results) = (SaleChecker::new(office, charger, present.clone(), 0), Vec::new());
+            let mut check_entry = |entry: AppliedEntry| {
+                let sale = checker.check_entry(&entry).transpose().filter(|_| sales.contains_key(&entry.sequence));
+                results.extend(sale.map(|sale| sale.map(|sale| (entry.sequence, sale.is_plausible))));
+            };
+            let mut state = LogState::new(charger);
+            if !replica.replay_final_entries(&mut state, &mut check_entry) {
+                return Err(OfficeError::LedgerIncomplete { log_count: 1 }.into());
+            }
+            PendingEntries::new(office).replay_held_entries(&state, check_entry);
+            let verdicts = results.into_iter().collect::<Result<HashMap<_, _>>>()?;
+            for (&sequence, &(start_time, close_time)) in &sales {
+                // A restore may have lost the entry of a sale that schema version 5 has stored.
+                let is_plausible =
+                    verdicts.get(&sequence).map_or_else(|| checker.is_plausible_date(start_time), |it| *it)
+                        && close_time.is_none_or(|close_time| start_time <= close_time + CLOCK_TOLERANCE_S);
+                self.treasury
+                    .execute("INSERT INTO late_sale_checks VALUES (?, ?, ?)", (charger, sequence, !is_plausible))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Withholds the payouts of the misdated late sales that are booked, unless a transfer has paid them.
+    pub(crate) fn mark_late_sales(self, time: i64) -> Result<()> {
+        if !self.treasury.query_row::<bool>("SELECT EXISTS (SELECT 1 FROM undecided_late_sales)", [])? {
+            return Ok(());
+        }
+        self.treasury.execute_batch(
+            "INSERT OR IGNORE INTO misdated_sales SELECT charger, period, sequence FROM undecided_late_sales
+             LEFT JOIN payouts USING (period, charger) WHERE period IN open_period OR withheld_minor != 0;
+             UPDATE late_sale_checks SET is_undecided = 0
+             WHERE is_undecided AND (charger, sequence) IN (SELECT charger, sequence FROM misdated_sales)",
+        )?;
+        Payouts::new(self.treasury).withhold_unpaid_payouts(time)
+    }
+
+    /// Records the treasurer's decision on the charger's misdated sales in closed periods whose close has not withheld
+    /// the payout. Returns whether it had any.
+    pub(crate) fn decide_closed_sales(self, charger: ChargerId) -> Result<bool> {
+        let sql = "UPDATE late_sale_checks SET is_undecided = 0 WHERE (charger, sequence) IN (
+                       SELECT charger, sequence FROM undecided_late_sales WHERE charger = ? AND period NOT IN open_period)";
+        Ok(self.treasury.execute(sql, [charger])? > 0)
+    }
+
     /// Counts, by the name of their charger, the misdated sales whose payout waits for the treasurer. A release decides
     /// all earlier periods.
     pub fn count_undecided_sales(self) -> Result<Vec<(String, u32)>> {
@@ -81,6 +157,14 @@ impl<'a> MisdatedSales<'a> {
                    WHERE period >= (SELECT coalesce(max(period), 0) FROM payout_releases WHERE charger = sale.charger)
                    AND (period IN open_period OR (SELECT sum(amount_minor) FROM withheld_payouts WHERE charger = sale.charger))
                    GROUP BY name";
+        self.treasury.query_rows(sql, [])
+    }
+
+    /// Returns the charger's name, the period and the entries of the undecided misdated sales whose period was closed
+    /// without withholding the payout.
+    pub fn list_closed_sales(self) -> Result<Vec<(String, u32, String)>> {
+        let sql = "SELECT name, period, group_concat(sequence, ', ' ORDER BY sequence)
+                   FROM undecided_late_sales JOIN chargers USING (charger) GROUP BY name, period";
         self.treasury.query_rows(sql, [])
     }
 }

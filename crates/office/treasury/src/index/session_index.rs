@@ -4,15 +4,17 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use cowbridge_ledger::{LogState, Posting, PostingKind};
-use cowbridge_node::{RateReader, Replica};
+use cowbridge_node::{AppliedEntry, Replica};
 use cowbridge_office::{Office, OfficeError};
 use cowbridge_protocol::{ChargerId, DriverId};
 use serde::Deserialize;
 
 use crate::accounting::money::Tariffs;
 use crate::accounting::sales::Session;
-use crate::index::sale_dates::DateChecker;
-use crate::{DAY_S, LateSaleIndex, Payouts, Prices, Result, SaleTermIndex, Sales, Treasury};
+use crate::index::sale_dates::SaleChecker;
+use crate::{
+    DAY_S, LateSaleIndex, MisdatedSales, NetworkReports, Payouts, Prices, Result, SaleTermIndex, Sales, Treasury,
+};
 
 /// Bounds the rows that a wrong clock can add to the histogram.
 const MAX_LAG_HOURS: i64 = 30 * 24;
@@ -164,7 +166,9 @@ impl<'a> SessionIndex<'a> {
     ) -> Result<Postings> {
         let (cursors, tariffs, mut postings) =
             (self.load_cursors()?, Prices::new(self.treasury).load_tariffs()?, Postings::default());
-        let (replica, mut dates) = (office.get_node().get_replica(), DateChecker::new(self.treasury, office, time)?);
+        let (replica, misdated_sales) = (office.get_node().get_replica(), MisdatedSales::new(self.treasury));
+        let (citation_times, present) =
+            (misdated_sales.load_citation_times()?, NetworkReports::new(self.treasury).bound_time(time)?);
         let start_time = replica.get_directory().get_roster().start_time;
         let accepted_sales = LateSaleIndex::new(self.treasury).list_accepted_sales()?.into_iter();
         let accepted_sales: HashMap<_, _> = accepted_sales.map(|sale| ((sale.charger, sale.sequence), sale)).collect();
@@ -180,40 +184,39 @@ impl<'a> SessionIndex<'a> {
             let start = state.get_length();
             let end = slice.map_or(log_end, |_| log_end.min(start.saturating_add(remaining_count)));
             begin_log(charger.to_index(), replica.count_logs() as usize);
-            let charger_tariffs = replica.get_directory().get_charger_tariffs(charger);
-            let (mut rates, resolve_terms) = (RateReader::new(replica, charger), charger_tariffs.resolve_terms());
-            let mut store_terms = |EntryLocation { sequence, time, .. }, state: &LogState, dates: &DateChecker| {
-                let id = rates.read_rate_id(sequence).map_err(|_| OfficeError::LedgerIncomplete { log_count: 1 })?;
-                let clock_offset_minutes = state.get_last_report().map_or(0, |it| it.report.clock_offset_minutes);
-                let is_clock_unset = time + 60 * i64::from(clock_offset_minutes) <= start_time;
-                if !charger_tariffs.is_plausible_selection(id, time, is_clock_unset) {
-                    dates.mark_sale(charger, sequence)?;
-                }
-                SaleTermIndex::new(self.treasury).store_terms(charger, sequence, &resolve_terms(id, time))
-            };
-            let is_replayed = replica.replay_final_prefix(Arc::make_mut(state), end, |entry| {
+            let citation_time = citation_times.get(&charger).copied().unwrap_or(0);
+            let mut checker = SaleChecker::new(office, charger, present.clone(), citation_time);
+            let resolve_terms = replica.get_directory().get_charger_tariffs(charger).resolve_terms();
+            let mut book_entry = |entry: AppliedEntry| -> Result<()> {
                 let entry_time = start_time + 60 * i64::from(entry.state.get_minute());
                 let location = EntryLocation { charger, sequence: entry.sequence, time: entry_time };
+                let is_late_sale = accepted_sales.contains_key(&(charger, entry.sequence));
+                if let Some(sale) = checker.check_entry(&entry)?.filter(|_| !is_late_sale) {
+                    if !sale.is_plausible {
+                        misdated_sales.mark_sale(charger, entry.sequence)?;
+                    }
+                    let terms = resolve_terms(sale.rate_id, sale.start_time);
+                    SaleTermIndex::new(self.treasury).store_terms(charger, entry.sequence, &terms)?;
+                }
                 let is_booked_as_late_sale = |posting: &Posting| match posting.kind {
-                    PostingKind::Payment { .. } => accepted_sales.contains_key(&(charger, entry.sequence)),
+                    PostingKind::Payment { .. } => is_late_sale,
                     PostingKind::Close { payment_sequence, .. } => {
                         accepted_sales.get(&(charger, payment_sequence)).is_some_and(|sale| sale.returned_wh.is_some())
                     }
                     _ => false,
                 };
+                let mut new_postings = entry.postings.iter().filter(|posting| !is_booked_as_late_sale(posting));
+                new_postings.try_for_each(|it| postings.add_posting(self.treasury, &tariffs, location, it, time))
+            };
+            let is_replayed = replica.replay_final_prefix(Arc::make_mut(state), end, |entry| {
                 if entry.sequence >= cursor && result.is_ok() {
-                    result = entry.postings.iter().filter(|posting| !is_booked_as_late_sale(posting)).try_for_each(
-                        |posting| {
-                            dates.check_posting(charger, entry.sequence, entry_time, &posting.kind)?;
-                            if matches!(posting.kind, PostingKind::Payment { .. }) {
-                                store_terms(location, entry.state, &dates)?;
-                            }
-                            postings.add_posting(self.treasury, &tariffs, location, posting, time)
-                        },
-                    );
+                    result = book_entry(entry);
                 }
             });
             result?;
+            if checker.citation_time != citation_time {
+                self.treasury.execute("REPLACE INTO citation_times VALUES (?, ?)", (charger, checker.citation_time))?;
+            }
             postings.is_truncated = state.get_length() == end && end < log_end;
             if !is_replayed || state.get_length() < cursor && !postings.is_truncated {
                 return Err(OfficeError::LedgerIncomplete { log_count: 1 }.into());
@@ -238,7 +241,8 @@ impl<'a> SessionIndex<'a> {
 
     /// Books the accepted late sales that `sessions` lacks.
     pub fn book_late_sales(self, time: i64) -> Result<()> {
-        self.book_accepted_sales("sessions.charger IS NULL", time)
+        self.book_accepted_sales("sessions.charger IS NULL", time)?;
+        MisdatedSales::new(self.treasury).mark_late_sales(time)
     }
 
     /// Books the advances and repayments that make the debts of accepted entries equal `debts_wh`. An amount returns
