@@ -16,8 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::balances::{BalanceCursor, Balances};
 use crate::debts::{Loans, track_loan};
 use crate::late_sales::{
-    AcceptedRedemptions, AcceptedSales, LateDebtChanges, sum_accepted_spending_wh, sum_late_debt_wh,
-    sum_late_redeemed_wh, sum_late_spending_wh,
+    AcceptedRedemptions, AcceptedSales, LateDebtChanges, sum_late_debt_wh, sum_late_redeemed_wh, sum_late_spending_wh,
 };
 use crate::{AbandonedLogs, Debts, LogEnding, Office, OfficeError, PendingLogs};
 
@@ -97,7 +96,7 @@ pub(crate) struct Position {
     in_transit_wh: i64,
     /// What accepted entries have spent, less what they have returned and borrowed.
     late_wh: i64,
-    /// What replacements, settlements and late sales have taken beyond the credit that was here and not compensated.
+    /// What sales, transfers, recalls, replacements, settlements and compensations have taken beyond the funding.
     surplus_wh: i64,
 }
 
@@ -371,10 +370,8 @@ impl<'a> CreditPositions<'a> {
         };
         let cancelled_wh = replaced_wh + position.late_wh;
         position.cancel_credit(cancelled_wh);
-        // The driver has got compensated credit back already, so it stays in doubt and pays for no late sale.
-        let compensated_wh = self.office.books.compensations_wh.get(&(driver, charger)).map_or(0, |&amount_wh| {
-            amount_wh.min(position.sum_credit_wh() + sum_accepted_spending_wh(self.office, driver, charger))
-        });
+        // The driver has got compensated credit back already, so it stays in doubt and pays for no outflow, final or not.
+        let compensated_wh = self.office.books.compensations_wh.get(&(driver, charger)).copied().unwrap_or(0);
         let missing_wh = (-position.escrow_wh).min(cancelled_wh).max(0);
         position.surplus_wh =
             if compensated_wh > 0 { missing_wh.max(compensated_wh - position.sum_credit_wh()) } else { missing_wh };
@@ -383,13 +380,14 @@ impl<'a> CreditPositions<'a> {
     }
 
     /// Returns the credit that each driver has got twice from each charger. Either two copies of the office have
-    /// moved the same credit, or a late sale has spent replaced or compensated credit.
+    /// moved the same credit, or a sale or a transfer has taken replaced or compensated credit.
     pub fn list_surplus_credit(self) -> BTreeMap<(DriverId, ChargerId), i64> {
         let members = self.office.registry.members.iter();
         let replaced = members.flat_map(|(&driver, member)| member.replaced_wh.keys().map(move |&id| (driver, id)));
-        let sold = self.office.books.accepted_sales.keys().chain(self.office.books.late_debt_changes.keys()).copied();
-        let sold = sold.filter(|(driver, _)| self.office.registry.members.contains_key(driver));
-        let accounts = BTreeSet::from_iter(replaced.chain(sold)).into_iter();
+        let Books { accepted_sales, late_debt_changes, compensations_wh, .. } = &self.office.books;
+        let stopped = accepted_sales.keys().chain(late_debt_changes.keys()).chain(compensations_wh.keys()).copied();
+        let stopped = stopped.filter(|(driver, _)| self.office.registry.members.contains_key(driver));
+        let accounts = BTreeSet::from_iter(replaced.chain(stopped)).into_iter();
         let surpluses_wh = accounts.map(|account| (account, self.get_position(account.0, account.1).surplus_wh));
         surpluses_wh.filter(|&(_, surplus_wh)| surplus_wh > 0).collect()
     }

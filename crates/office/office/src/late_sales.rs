@@ -166,13 +166,6 @@ pub(crate) fn sum_late_redeemed_wh(office: &Office, driver: DriverId, charger: C
     late.map(|redemption| i64::from(redemption.amount_wh)).sum()
 }
 
-/// Returns what the driver's accepted sales at `charger` have spent, including those that have become final since.
-pub(crate) fn sum_accepted_spending_wh(office: &Office, driver: DriverId, charger: ChargerId) -> i64 {
-    let sales = office.books.accepted_sales.get(&(driver, charger)).into_iter().flatten();
-    let sales = sales.filter(|sale| sale.has_late_payment);
-    sales.map(|sale| i64::from(sale.paid_wh) - i64::from(sale.returned_wh.unwrap_or(0))).sum()
-}
-
 /// Returns what accepted entries add to the driver's final debt at `charger`. It is negative if they repay it.
 pub(crate) fn sum_late_debt_wh(office: &Office, driver: DriverId, charger: ChargerId) -> i64 {
     let Some(changes) = office.books.late_debt_changes.get(&(driver, charger)) else { return 0 };

@@ -57,6 +57,7 @@ mod service_list;
 mod simulated_bank;
 mod snapshots;
 mod status_reports;
+mod surplus_orders;
 mod tariffs;
 mod validators;
 mod vouchers;

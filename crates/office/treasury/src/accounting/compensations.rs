@@ -117,13 +117,4 @@ impl<'a> Compensations<'a> {
             compensated_wh: self.treasury.query_row(sql, [payment.id])?,
         })
     }
-
-    /// Returns the compensation for credit that is no longer in doubt at `charger`, because its session became final.
-    pub(crate) fn sum_excess_wh(self, driver: DriverId, charger: &str) -> Result<i64> {
-        let sql = "SELECT max(0, coalesce(sum(energy_wh), 0)) FROM chargers JOIN (
-                       SELECT driver, charger, energy_wh FROM compensations
-                       UNION ALL SELECT driver, charger, -in_doubt_wh FROM stranded_credit) USING (charger)
-                   WHERE driver = ? AND name = ?";
-        self.treasury.query_row(sql, (driver, charger))
-    }
 }

@@ -8,9 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounting::money::scale_rounded;
 use crate::accounting::payments::{Payment, PaymentKind};
-use crate::{
-    Account, ChargerIndex, Compensations, Members, Paged, Payments, Result, Reversals, SessionRow, Statements, Treasury,
-};
+use crate::{Account, ChargerIndex, Members, Paged, Payments, Result, Reversals, SessionRow, Statements, Treasury};
 
 /// What a receipt shows.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -277,8 +275,7 @@ impl<'a> Disputes<'a> {
         let forgiven_wh = self
             .compute_advanced_wh(&session, u32::MAX, forgiven_wh)?
             .max(self.sum_limited_wh(&session, &advances)? - self.compute_returnable_wh(driver, &advances)?);
-        let excess_wh = Compensations::new(self.treasury).sum_excess_wh(driver, &key.charger)?;
-        let spent_wh = (billed_wh - excess_wh - forgiven_wh).max(0);
+        let spent_wh = (billed_wh - forgiven_wh).max(0);
         if amount_wh > spent_wh {
             return Err(DisputeError::ExcessiveMakeGood { made_good_wh, spent_wh }.into());
         }

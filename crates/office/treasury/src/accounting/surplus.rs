@@ -36,9 +36,16 @@ impl<'a> SurplusCredit<'a> {
         self.treasury.find_row(sql, (driver, kind, charger))
     }
 
+    /// Returns the price of the driver's first make-good for credit in doubt at `charger`.
+    fn find_compensation_price(self, driver: DriverId, charger: ChargerId) -> Result<Option<u32>> {
+        let sql = "SELECT (1000 * value_minor + amount_wh / 2) / amount_wh FROM doubt_make_goods CROSS JOIN payments ON id = payment
+                   WHERE doubt_make_goods.driver = ? AND charger = ? AND void_kind IS NULL ORDER BY id LIMIT 1";
+        self.treasury.find_row(sql, (driver, charger))
+    }
+
     /// Replaces each driver's surplus credit. It has three causes:
     ///
-    /// - `replaced_wh`: replacements, settlements and late sales have taken more than there was at a charger.
+    /// - `replaced_wh`: outflows, replacements, settlements and compensations have taken more than there was at a charger.
     /// - `excess_grants_wh`: closes have returned what a grant has forgiven.
     /// - `disputed`: disputes have returned what is forgiven.
     ///
@@ -58,7 +65,8 @@ impl<'a> SurplusCredit<'a> {
         for ((driver, charger), energy_wh) in replaced_wh {
             let price = match self.find_last_tariff(driver, charger)? {
                 Some(tariff) => Some(get_price(tariff)),
-                None => self.find_purchase_price(driver, "settlement", Some(charger))?,
+                None => (self.find_purchase_price(driver, "settlement", Some(charger))?)
+                    .or(self.find_compensation_price(driver, charger)?),
             };
             add_surplus(driver, energy_wh, price);
         }
