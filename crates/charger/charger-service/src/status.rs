@@ -89,7 +89,11 @@ impl ChargerStatus {
         let not_voting_reason = (node.unavailable.filter(|&cause| cause != Unavailable::Recovering))
             .map(|cause| cause.to_string())
             .or(stopped_reason)
-            .or((!node.is_voter).then(|| "no phone has brought a request for its votes, so it only follows".into()));
+            .or((!node.is_voter).then(|| "no phone has brought a request for its votes, so it only follows".into()))
+            .or((!node.withheld_logs.is_empty()).then(|| {
+                let names = Vec::from_iter(node.withheld_logs.iter().copied().map(get_name)).join(", ");
+                format!("it cannot sign its votes on the logs of {names}, because it cannot read the voted entries")
+            }));
         let describe_member = |member: &MemberStatus| AwaitedCharger {
             charger: get_name(member.charger),
             unaccepted_entry_count: member.unaccepted_entry_count,

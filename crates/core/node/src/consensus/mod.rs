@@ -57,6 +57,8 @@ pub(crate) struct Consensus {
     is_statement_stale: [bool; 2],
     /// Per scope: when this process last signed a statement.
     statement_times: [Option<i64>; 2],
+    /// Per scope: the logs on which that statement claims nothing, because the hash of a claim was unavailable.
+    withheld_logs: [Vec<ChargerId>; 2],
     /// See [`Node::set_max_covered_log_count`](crate::Node::set_max_covered_log_count).
     pub max_covered_log_count: usize,
 }
@@ -82,6 +84,7 @@ impl Consensus {
             awaited_votes: AwaitedVotes::load(replica.get_data_disk())?,
             is_statement_stale: [true; 2],
             statement_times: [None; 2],
+            withheld_logs: Default::default(),
             max_covered_log_count: coverage::DEFAULT_MAX_COVERED_LOG_COUNT,
         })
     }
@@ -150,6 +153,11 @@ impl Consensus {
     pub fn is_publishing(&self, scope: Scope, replica: &Replica, store: &Store) -> bool {
         !store.is_halted()
             && replica.get_voter().is_some_and(|id| self.committees.get_statements().is_requested(id, scope))
+    }
+
+    /// Lists the logs whose claims the node's latest statements withhold.
+    pub fn list_withheld_logs(&self) -> Vec<ChargerId> {
+        self.withheld_logs.concat()
     }
 
     /// Returns whether some charger requests the statements of this node that cover `valley`.

@@ -78,7 +78,7 @@ impl ConsensusContext<'_> {
     fn describe_claims(&self, committee: &Committee, id: ChargerId) -> (LogClaims, [u32; VotePhase::COUNT]) {
         let (log, claims) = (self.replica.get_log(id), self.describe_log(id));
         let Some(length) = self.find_certified_accept(committee, id) else {
-            return (claims, VotePhase::ALL.map(|phase| log.get_length(phase)));
+            return (claims, VotePhase::ALL.map(|phase| log.get_claimed_length(phase)));
         };
         // The ballot may hold an echo on another branch, which an accept under a digest would contradict.
         let may_have_forked = log.get_ballot().is_stopped() || log.is_detached(VotePhase::Echoed);
@@ -88,24 +88,47 @@ impl ConsensusContext<'_> {
         (LogClaims { log: id, is_explicit, is_stopped, ..LogClaims::default() }, lengths)
     }
 
-    /// Returns `None` if the archive has lost a hash, which would make a last vote look shorter than it was.
-    fn collect_claims(&self, committee: &Committee) -> Option<Vec<LogClaims>> {
-        let ids = self.replica.get_directory().get_valleys().get_valley(committee.get_valley()).logs.iter();
+    /// Returns the claims on the logs of `committee`. A log with an unavailable hash is added to `withheld_logs`, and
+    /// is described like a recovering one: with no claim, and with no flag that would make that its last vote.
+    fn collect_claims(&self, committee: &Committee, withheld_logs: &mut Vec<ChargerId>) -> Vec<LogClaims> {
+        let valley = committee.get_valley();
+        let ids = self.replica.get_directory().get_valleys().get_valley(valley).logs.iter();
         let ids = ids.filter(|&&id| self.is_claimed(committee, id));
         let mut logs = Vec::from_iter(ids.map(|&id| self.describe_claims(committee, id)));
         logs.sort_by_key(|(claims, _)| claims.log);
+        let is_applied = self.replica.get_valley_target(valley) == ValleyState::Applied;
+        if let Some(snapshot) = self.replica.find_certified_snapshot(valley).filter(|_| is_applied) {
+            for (claims, lengths) in &mut logs {
+                // A receiver may lack the hashes before the snapshot, and could then verify no claim under the digest.
+                let start = snapshot.scope.get_start(claims.log);
+                claims.is_explicit |= lengths.iter().any(|length| (1..start).contains(length));
+            }
+        }
         for logs in logs.chunks_mut(MAX_SECTION_LOG_COUNT) {
-            for phase in VotePhase::ALL {
-                let lengths = logs.iter_mut().map(|(claims, lengths)| (lengths[phase as usize], claims));
-                let claimed = Vec::from_iter(lengths.filter(|(length, _)| *length > 0));
-                let hashes =
-                    self.replica.collect_hashes(claimed.iter().map(|(length, claims)| (claims.log, *length)))?;
-                for ((length, claims), hash) in claimed.into_iter().zip(hashes) {
-                    claims.claims[phase as usize] = Some(Claim { length, hash });
+            if self.attach_hashes(logs).is_some() {
+                continue;
+            }
+            for log in logs.chunks_mut(1) {
+                if self.attach_hashes(log).is_none() {
+                    log[0].0 = LogClaims { log: log[0].0.log, ..LogClaims::default() };
+                    withheld_logs.push(log[0].0.log);
                 }
             }
         }
-        Some(logs.into_iter().map(|(claims, _)| claims).collect())
+        logs.into_iter().map(|(claims, _)| claims).collect()
+    }
+
+    /// Turns each nonzero length of `logs` into a claim. Returns `None` if one of the hashes is unavailable.
+    fn attach_hashes(&self, logs: &mut [(LogClaims, [u32; VotePhase::COUNT])]) -> Option<()> {
+        for phase in VotePhase::ALL {
+            let lengths = logs.iter_mut().map(|(claims, lengths)| (lengths[phase as usize], claims));
+            let claimed = Vec::from_iter(lengths.filter(|(length, _)| *length > 0));
+            let hashes = self.replica.collect_hashes(claimed.iter().map(|(length, claims)| (claims.log, *length)))?;
+            for ((length, claims), hash) in claimed.into_iter().zip(hashes) {
+                claims.claims[phase as usize] = Some(Claim { length, hash });
+            }
+        }
+        Some(())
     }
 
     /// Returns whether the node's statements cover log `id`. A former validator omits the logs that it has handed over,
@@ -114,20 +137,16 @@ impl ConsensusContext<'_> {
         !committee.has_handed_over(id) || self.is_publishing(Scope::Secondary)
     }
 
-    /// Returns the node's position on the valleys of `scope`.
-    pub fn draft_statement(&self, scope: Scope, counter: u32) -> Option<StatementDraft<'_>> {
+    /// Returns the node's position on the valleys of `scope`, and the logs whose claims it withholds for lack of a hash.
+    /// Only the office gets `None`.
+    pub fn draft_statement(&self, scope: Scope, counter: u32) -> Option<(StatementDraft<'_>, Vec<ChargerId>)> {
+        let (signer, mut withheld_logs) = (self.replica.get_voter()?, Vec::new());
         let sections = self.select_covered_committees(scope, counter).into_iter().map(|committee| {
             let quorum_set = committee.get_validators().get_configured_set();
-            Some(SectionDraft { quorum_set, logs: self.collect_claims(committee)? })
+            SectionDraft { quorum_set, logs: self.collect_claims(committee, &mut withheld_logs) }
         });
-        let sections = sections.collect::<Option<_>>()?;
-        Some(StatementDraft {
-            signer: self.replica.get_voter()?,
-            scope,
-            counter,
-            sections,
-            extensions: self.draft_extensions(),
-        })
+        let sections = sections.collect();
+        Some((StatementDraft { signer, scope, counter, sections, extensions: self.draft_extensions() }, withheld_logs))
     }
 
     fn draft_extensions(&self) -> Extensions {
@@ -173,14 +192,18 @@ impl ConsensusContext<'_> {
         Scope::BOTH.into_iter().filter(is_due).collect()
     }
 
-    /// Signs and caches a statement, unless the archive is damaged.
+    /// Signs and caches a statement.
     pub fn publish_statement(&mut self, permit: StatementPermit, time: i64) {
         let scope = permit.get_scope();
-        if let Some(draft) = self.draft_statement(scope, permit.into_counter()).filter(|_| !self.replica.has_damage()) {
-            let statement = Statement::sign(self.replica.get_directory(), &self.identity.secret_key, &draft);
-            self.consensus.committees.insert_statement(&statement, self.replica, time);
-            self.consensus.is_statement_stale[scope as usize] = false;
-            self.consensus.statement_times[scope as usize] = Some(time);
+        let Some((draft, withheld_logs)) = self.draft_statement(scope, permit.into_counter()) else { return };
+        let statement = Statement::sign(self.replica.get_directory(), &self.identity.secret_key, &draft);
+        self.consensus.committees.insert_statement(&statement, self.replica, time);
+        if !withheld_logs.is_empty() && withheld_logs != self.consensus.withheld_logs[scope as usize] {
+            tracing::error!(?withheld_logs, "cannot sign the votes on these logs: the voted entries are unavailable");
         }
+        // The next commit repairs the damage that withholds a log.
+        self.consensus.is_statement_stale[scope as usize] = self.replica.has_damage();
+        self.consensus.withheld_logs[scope as usize] = withheld_logs;
+        self.consensus.statement_times[scope as usize] = Some(time);
     }
 }

@@ -45,6 +45,8 @@ pub struct NodeStatus {
     pub unavailable: Option<Unavailable>,
     /// Whether some charger's quorums can contain this one, so that it publishes statements.
     pub is_voter: bool,
+    /// The logs on which it cannot sign its votes, because the voted entries are unavailable.
+    pub withheld_logs: Vec<ChargerId>,
     pub held_entry_count: u64,
     pub final_entry_count: u64,
     /// See [`LogStatus::applied`].
@@ -124,6 +126,7 @@ impl Node {
         NodeStatus {
             unavailable: self.get_own_state().err(),
             is_voter: self.consensus.is_publishing(Scope::Primary, &self.replica, &self.store),
+            withheld_logs: self.consensus.list_withheld_logs(),
             held_entry_count: logs.iter().map(|log| u64::from(log.get_held())).sum(),
             final_entry_count: logs.iter().map(|log| u64::from(log.get_finalized())).sum(),
             applied_entry_count: logs.iter().map(|log| u64::from(log.get_applied())).sum(),

@@ -76,7 +76,7 @@ impl Node {
     ) -> Option<Arc<Statement>> {
         let counter = self.store.take_unguarded_counter();
         let context = self.begin_consensus();
-        let mut draft = context.draft_statement(Scope::Primary, reused_counter.unwrap_or(counter))?;
+        let (mut draft, _) = context.draft_statement(Scope::Primary, reused_counter.unwrap_or(counter))?;
         for section in &mut draft.sections {
             section.quorum_set = quorum_set.unwrap_or(section.quorum_set);
             for log in &mut section.logs {

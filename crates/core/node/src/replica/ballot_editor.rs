@@ -26,13 +26,14 @@ impl<'a> BallotEditor<'a> {
     }
 
     /// Extends the claim of `phase` along the checked prefix, or an accept along the decoded one, unless that claim is
-    /// detached or a certified head is lost.
+    /// detached or a certified head is lost. A prefix that ends before the log's start has no hash, and is not backed.
     #[inline]
     pub fn back_followed_branch(self, phase: VotePhase, length: u32) {
         if self.log.can_claim(phase) && !self.log.has_lost_certified_head() {
             let old_accepted_length = self.log.votes.ballot.get_accepted();
             let limit = if phase == VotePhase::Accepted { self.log.get_decoded() } else { self.log.get_checked() };
-            self.log.votes.ballot.extend_claim(phase, length.min(limit));
+            let length = Some(length.min(limit)).filter(|&length| length >= self.log.entries.get_start_length());
+            self.log.votes.ballot.extend_claim(phase, length.unwrap_or(0));
             self.release_superseded_claims(old_accepted_length);
         }
     }

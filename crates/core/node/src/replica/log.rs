@@ -148,6 +148,14 @@ impl Log {
         if self.can_claim(phase) { self.votes.ballot.get_length(phase) } else { 0 }
     }
 
+    /// Like [`Self::get_length`], but 0 for a tentative claim that the accept covers. Neither a statement nor the guard
+    /// names such a claim, so nothing may require its hash.
+    #[inline]
+    pub fn get_claimed_length(&self, phase: VotePhase) -> u32 {
+        let length = self.get_length(phase);
+        if phase == VotePhase::Accepted || length > self.get_accepted() { length } else { 0 }
+    }
+
     #[inline]
     pub fn get_accepted(&self) -> u32 {
         self.get_length(VotePhase::Accepted)

@@ -39,7 +39,7 @@ impl Replica {
     fn describe_start(&self, id: ChargerId, claim: Claim) -> Option<LogStart> {
         let mut backed_claims = [None; VotePhase::COUNT];
         for phase in VotePhase::ALL {
-            let length = self.get_log(id).get_length(phase);
+            let length = self.get_log(id).get_claimed_length(phase);
             if (1..claim.length).contains(&length) {
                 backed_claims[phase as usize] = Some(self.get_claim(id, length)?);
             }

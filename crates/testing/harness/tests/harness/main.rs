@@ -62,6 +62,7 @@ mod plan_changes;
 mod plan_closure;
 mod privacy;
 mod proofs;
+mod pruned_validators;
 mod pruning;
 mod quiet_chargers;
 mod random_balances;

@@ -148,7 +148,11 @@ pub fn certify_snapshot(cooperative: &mut Cooperative, log: ChargerId) -> Snapsh
     certify_snapshot_among(cooperative, log, &RUNNING)
 }
 
-fn certify_snapshot_among(cooperative: &mut Cooperative, log: ChargerId, chargers: &[ChargerId]) -> SnapshotDescriptor {
+pub fn certify_snapshot_among(
+    cooperative: &mut Cooperative,
+    log: ChargerId,
+    chargers: &[ChargerId],
+) -> SnapshotDescriptor {
     let find_base =
         |cooperative: &Cooperative, id| get_replica(cooperative, id).find_base_snapshot(get_valley(log)).cloned();
     let previous = find_base(cooperative, SELLER);
