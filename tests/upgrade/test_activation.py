@@ -37,7 +37,7 @@ def test_every_sale_succeeds_and_becomes_final_during_a_rolling_upgrade(
     command = [sys.executable, str(ROLLING_UPGRADE_SCRIPT), old_executable, cowbridge_executable]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert result.returncode == 0, result.stdout + result.stderr
-    assert "ledger format 4 is active" in result.stdout
+    assert "ledger format 5 is active" in result.stdout
 
 
 def test_activation_waits_for_old_chargers_and_not_for_old_phones(
@@ -69,7 +69,7 @@ def test_activation_waits_for_old_chargers_and_not_for_old_phones(
 
         restart_upgraded(cooperative, CHARGERS[-1], cowbridge_executable)
         assert sell_with_old_phones_and_count_final_payments() == 2
-        assert cooperative.run_office("activate-format")["active_format"] == 4
+        assert cooperative.run_office("activate-format")["active_format"] == 5
         assert sell_with_old_phones_and_count_final_payments() == 3
     finally:
         for name in list(cooperative.processes):

@@ -20,7 +20,7 @@ def test_every_promise_holds_during_an_upgrade_by_phone(cowbridge_executable: st
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert result.returncode == 0, result.stdout + result.stderr
     assert "at C0 C2 C3 C4 C5" in result.stdout
-    assert "ledger format 4 is active" in result.stdout
+    assert "ledger format 5 is active" in result.stdout
     for phone in ["old", "new"]:
         for charger in ["old", "new"]:
             assert f"{phone} phone at {charger} charger" in result.stdout

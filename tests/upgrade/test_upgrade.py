@@ -70,7 +70,7 @@ def test_unfinished_business_completes_after_the_upgrade(upgraded: RecordedCoope
     upgraded.spread_updates()
     assert upgraded.get_terms_wh("M1") == [60_000, 1_500, 58_500, 0, 0]
 
-    assert upgraded.run_office("activate-format")["active_format"] == 4
+    assert upgraded.run_office("activate-format")["active_format"] == 5
     upgraded.spread_updates()
     payment_count = upgraded.export_ledger("C0").count(",payment,")
     assert upgraded.plug_in("traveller", "C3", "--kwh=1")["receipt"]["paid_wh"] == 1_000

@@ -16,9 +16,11 @@ impl LedgerFormat {
     /// Adds echo rules, the statements that they need, entropy-coded entries and top-ups, and reports with [`Resources`].
     pub const VERSION_3: Self = Self(3);
     /// Adds joint ledger keys, key changes that spare a retired validator, and further evidence of double votes. Entries
-    /// keep the coding of format 3. Guard the writer of each further addition with [`Directory::can_write_format`], and
-    /// let every reader accept it unconditionally.
+    /// keep the coding of format 3.
     pub const VERSION_4: Self = Self(4);
+    /// Guard the writer of each addition with [`Directory::can_write_format`], and let every reader accept it
+    /// unconditionally.
+    pub const VERSION_5: Self = Self(5);
 }
 
 impl fmt::Display for LedgerFormat {
@@ -44,7 +46,7 @@ impl Release {
             [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
         let software_version =
             SoftwareVersion(numbers.map(|number| number.parse().expect("cargo sets a decimal number")));
-        Self { software_version, format: LedgerFormat::VERSION_4 }
+        Self { software_version, format: LedgerFormat::VERSION_5 }
     }
 }
 

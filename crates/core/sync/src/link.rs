@@ -357,6 +357,7 @@ mod tests {
     fn release_0_4_0_is_accepted_and_release_0_2_0_is_refused_in_both_roles() {
         let supported = [WireVersions::SUPPORTED.oldest, WireVersions::SUPPORTED.newest];
         assert_eq!(negotiate_version(supported, [2, 3]), [Ok(3), Ok(3)]);
+        assert_eq!(negotiate_version(supported, [3, 4]), [Ok(4), Ok(4)]);
         assert_eq!(negotiate_version([1, 3], supported), [Ok(3), Ok(3)]);
         let ([initiator, _], [_, responder]) =
             (negotiate_version(supported, [2, 2]), negotiate_version([1, 2], supported));

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use cowbridge_protocol::Directory;
+use cowbridge_protocol::{Directory, LedgerFormat};
 use serde::{Deserialize, Serialize};
 
 /// An inclusive range of wire versions.
@@ -14,7 +14,7 @@ pub struct WireVersions {
 
 impl WireVersions {
     /// What this release speaks.
-    pub const SUPPORTED: Self = Self { oldest: 3, newest: 4 };
+    pub const SUPPORTED: Self = Self { oldest: 3, newest: 5 };
 
     /// Returns the newest version in both ranges.
     pub fn find_common(self, other: Self) -> Option<u32> {
@@ -41,11 +41,10 @@ pub struct Greeting {
 
 impl Greeting {
     pub fn new(directory: &Directory, time: i64) -> Self {
-        // A release raises the wire version together with the ledger format.
-        let versions = WireVersions {
-            newest: directory.get_release().format.0.max(WireVersions::SUPPORTED.newest),
-            ..WireVersions::SUPPORTED
-        };
+        // A release raises the wire version together with the ledger format. During a trial a charger speaks the version
+        // of its fallback, so version 5 tells a phone that the charger can write format 5.
+        let newest = directory.get_release().format.max(LedgerFormat::VERSION_4).0;
+        let versions = WireVersions { newest, ..WireVersions::SUPPORTED };
         Self { versions, unix_minute: Some((time / 60).clamp(i32::MIN.into(), i32::MAX.into()) as i32) }
     }
 }

@@ -30,7 +30,7 @@ fn make_concurrent_changes(founding: &'static Founding, format: LedgerFormat) ->
 #[test]
 fn neither_thief_reads_a_sale_between_concurrent_changes_and_their_merge() {
     for has_data_loss in [false, true] {
-        let (mut cooperative, _) = make_concurrent_changes(&FOUNDING, LedgerFormat::VERSION_4);
+        let (mut cooperative, _) = make_concurrent_changes(&FOUNDING, LedgerFormat::VERSION_5);
         let joint_id = get_replica(&cooperative, SELLER).get_write_key();
         for charger in [SELLER, VALIDATORS[1]] {
             match has_data_loss {
@@ -64,7 +64,7 @@ fn neither_thief_reads_a_sale_between_concurrent_changes_and_their_merge() {
 
 #[test]
 fn charger_that_gets_only_the_merged_key_reads_entries_under_the_joint_one() {
-    let (mut cooperative, _) = make_concurrent_changes(&FOUNDING, LedgerFormat::VERSION_4);
+    let (mut cooperative, _) = make_concurrent_changes(&FOUNDING, LedgerFormat::VERSION_5);
     cooperative.buy_energy(DRIVER, SELLER, 1_000).unwrap();
     cooperative.gossip_among(&VALIDATORS);
     cooperative.send_courier_to_office();
@@ -91,7 +91,7 @@ fn charger_writes_under_no_joint_key_before_format_4_is_active() {
 /// The package of release 0.4.0 knows no joint key, and selects its last member. No log can select a key twice.
 #[test]
 fn charger_sells_after_a_fallback_has_left_the_joint_key() {
-    let (mut cooperative, ids) = make_concurrent_changes(&FOUNDING, LedgerFormat::VERSION_4);
+    let (mut cooperative, ids) = make_concurrent_changes(&FOUNDING, LedgerFormat::VERSION_5);
     let (node, time) = (cooperative.machines[SELLER].charger.get_node_mut(), cooperative.time);
     node.append_entry(vec![cowbridge_protocol::Operation::SelectKey(ids[1])], &[], time).unwrap();
     let receipt = cooperative.buy_energy(DRIVER, SELLER, 1_000).unwrap();

@@ -36,7 +36,7 @@ fn charger_that_is_left_behind_sells_convicts_nobody_and_asks_for_an_upgrade() {
     let [upgraded, .., old] = &cooperative.machines[..] else { unreachable!("there are four chargers") };
     let status = upgraded.get_node().get_status();
     assert_eq!((status.final_entry_count, upgraded.charger.find_upgrade_need()), (status.held_entry_count, None));
-    let expected = UpgradeNeed::FormatActivated { active_format: 5, blocked_log_count: 1 };
+    let expected = UpgradeNeed::FormatActivated { active_format: 6, blocked_log_count: 1 };
     assert_eq!((old.charger.find_upgrade_need(), old.get_node().get_status().convicted), (Some(expected), Vec::new()));
 }
 
