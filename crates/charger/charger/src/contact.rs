@@ -93,6 +93,11 @@ impl ChargerContact {
                     time,
                 )?,
                 Event::UpdatesReceived => {
+                    // After the sale, whose quote and entry must have the same date.
+                    let unix_minute = self.contact.get_outbox().get_peer_greeting().and_then(|it| it.unix_minute);
+                    if let Some((driver, unix_minute)) = self.sale.get_driver().zip(unix_minute) {
+                        charger.node.record_driver_clock(driver, unix_minute, time);
+                    }
                     self.is_commit_next = true;
                     return Ok(Progress::Uploaded);
                 }

@@ -77,7 +77,7 @@ impl Charger {
         let find_earlier_report = || directory.list_charger_logs(self.id).filter_map(find_report).last();
         let reported = own_report.or_else(find_earlier_report).unwrap_or(&empty);
         let observed = &self.health.faults.observed;
-        let true_time = time - 60 * i64::from(self.estimate_clock_offset(time));
+        let true_time = self.node.estimate_true_time(time);
         let count_minutes =
             |duration_s| directory.get_roster().count_minutes(true_time.saturating_sub_unsigned(duration_s));
         let report = merge_faults(&reported.faults, observed, count_minutes);

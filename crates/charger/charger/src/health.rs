@@ -10,7 +10,8 @@ use crate::Charger;
 use crate::faults::FaultReporter;
 use crate::resources::ResourceMonitor;
 
-/// The median of this many visitors' clocks is the reference, so a few wrong ones do not matter.
+/// The charger reports the median of this many visitors' clocks. One phone can make all those visits, so the median only
+/// prompts a check of the clock, and selects no date, price or round.
 const MAX_VISITOR_COUNT: usize = 9;
 /// Fewer visitors are too weak a reason for a report, unless the clock is before the founding.
 const MIN_REPORTED_VISITOR_COUNT: usize = 3;
@@ -99,10 +100,10 @@ impl Charger {
         self.health.resources.build_report(reported, replica.count_logs())
     }
 
-    /// Returns by how many minutes `time` precedes the founding, as a negative number, or 0.
+    /// Returns the minutes by which the entries' dates are ahead of the unset clock `time`, as a negative number, or 0.
+    /// The office recognizes such entries by the reported offset.
     fn bound_clock_offset(&self, time: i64) -> i32 {
-        let start_time = self.node.get_replica().get_directory().get_roster().start_time;
-        (time.saturating_sub(start_time) / 60).clamp(i32::MIN.into(), 0) as i32
+        time.saturating_sub(self.node.correct_entry_time(time)).div_euclid(60).clamp(i32::MIN.into(), 0) as i32
     }
 
     /// Returns how many minutes the clock, which shows `time`, is ahead; 0 within the tolerance.

@@ -71,7 +71,7 @@ pub(crate) struct Certifier<'a> {
     pub evidence: &'a mut EvidenceStore,
     pub consensus: &'a Consensus,
     pub checkpoints: &'a mut Checkpoints,
-    /// By the node's clock, as its visitors have corrected it.
+    /// By [`Node::estimate_true_time`](crate::Node::estimate_true_time).
     pub round: u32,
 }
 

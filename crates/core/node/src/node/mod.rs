@@ -1,6 +1,7 @@
 //! [`Node`]: owns the parts, and orders the steps that span several of them.
 
 mod checkpoints;
+mod clock;
 mod contact;
 mod facade;
 mod key_exchange;
@@ -28,6 +29,7 @@ use cowbridge_protocol::Statement;
 use cowbridge_storage::Disk;
 use cowbridge_sync::{Salt, Summary};
 
+use self::clock::Clock;
 pub use self::contact::{Contact, Event};
 pub use self::key_exchange::KeyAbsence;
 pub use self::missing_data::IncompleteLog;
@@ -63,6 +65,7 @@ pub struct Node {
     gossip: Gossip,
     releases: ReleaseStore,
     reporting: Reporting,
+    clock: Clock,
     valley_selector: ValleySelector,
     /// A valley's snapshot has changed the replica since the last commit.
     has_uncommitted_installation: bool,
@@ -108,7 +111,7 @@ impl Node {
         let checkpoints = Checkpoints::open(&*store.secure_disk, &mut replica, &identity)?;
         let (gossip, reporting) = (Gossip::open(&replica)?, Reporting::default());
         let releases = ReleaseStore::open(replica.get_data_disk());
-        let valley_selector = ValleySelector::default();
+        let (clock, valley_selector) = (Clock::load(replica.get_data_disk())?, ValleySelector::default());
         let mut node = Self {
             identity,
             replica,
@@ -119,6 +122,7 @@ impl Node {
             gossip,
             releases,
             reporting,
+            clock,
             valley_selector,
             has_uncommitted_installation: false,
             commit_count: 0,
@@ -155,6 +159,7 @@ impl Node {
         self.begin_consensus().update_awaited_votes(time)?;
         self.store.write_durably(|_| Ok(self.gossip.overdue.update_and_save(&mut self.replica, time)?))?;
         self.store.write_durably(|_| Ok(self.evidence.save_accusations(self.replica.get_data_disk_mut(), time)?))?;
+        self.save_clock(time)?;
         self.store.compact_if_due(&mut self.replica, self.evidence.get_convictions(), time)?;
         permits.into_iter().for_each(|permit| self.begin_consensus().publish_statement(permit, time));
         self.begin_certification(time).sign_checkpoints();

@@ -94,18 +94,6 @@ impl Node {
             && self.replica.get_own_log().is_some_and(|log| directory.get_first_plan(log) == PlanId::PENDING)
     }
 
-    /// Returns the time with which to date an entry. A clock that is before the founding is certainly wrong, so the
-    /// visitors' clocks replace it.
-    pub fn correct_entry_time(&self, time: i64) -> i64 {
-        let report = self.reporting.current.filter(|_| time < self.replica.get_directory().get_roster().start_time);
-        time - 60 * report.map_or(0, |report| i64::from(report.clock_offset_minutes))
-    }
-
-    /// Returns `time` as the visitors' clocks have it.
-    pub(super) fn estimate_true_time(&self, time: i64) -> i64 {
-        time - 60 * self.reporting.current.map_or(0, |report| i64::from(report.clock_offset_minutes))
-    }
-
     /// Returns whether `report` says only what the office assumes of a charger that has not reported.
     fn is_ordinary(&self, report: &ChargerReport) -> bool {
         let active_format = self.replica.get_directory().get_active_format();

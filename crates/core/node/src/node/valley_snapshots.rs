@@ -80,6 +80,7 @@ impl Node {
 
     /// Tells the phone which pieces this charger lacks, if any.
     pub(super) fn send_snapshot_requests(&mut self, link: &mut Link, time: i64) {
+        let time = self.estimate_true_time(time);
         self.replica.count_waiting_contact(time);
         let mut requests = self.replica.list_snapshot_requests(!self.gossip.is_low_traffic(), time);
         requests.truncate(MAX_SNAPSHOT_REQUEST_COUNT);
@@ -95,7 +96,7 @@ impl Node {
         requests: Vec<SnapshotRequest>,
         time: i64,
     ) -> Result<Vec<SnapshotRequest>, ContactError> {
-        let requests = SnapshotRequest::check_limits(requests)?;
+        let (requests, time) = (SnapshotRequest::check_limits(requests)?, self.estimate_true_time(time));
         requests.iter().for_each(|request| self.replica.note_snapshot_request(request, time));
         Ok(requests)
     }

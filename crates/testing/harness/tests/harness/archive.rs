@@ -59,7 +59,7 @@ fn crash_at_any_write_of_an_archiving_loses_nothing() {
             machine.restart(success_count);
             assert_eq!(describe_long_log(machine), expected, "{timing:?}, success_count={success_count}");
             if is_complete {
-                assert_eq!(machine.data.list_files(), ["archive", "journal"]);
+                assert_eq!(machine.data.list_files(), ["archive", "journal", "last-time"]);
                 break;
             }
         }

@@ -11,6 +11,7 @@ mod catch_up;
 mod certificates;
 mod certified_transfers;
 mod charger_indexes;
+mod charger_time;
 mod compaction;
 mod competing_snapshots;
 mod concurrent_key_changes;

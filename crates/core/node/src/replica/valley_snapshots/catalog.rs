@@ -1,14 +1,16 @@
 //! The certified snapshots that a charger knows of, and the two files that it keeps per valley.
 
 use std::cell::{Cell, RefCell};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{MAX_VALLEY_SNAPSHOT_BYTES, ReleasePiece, SnapshotDescriptor};
+use cowbridge_protocol::{MAX_VALLEY_SNAPSHOT_BYTES, ReleasePiece, SnapshotDescriptor, SnapshotScope};
 use cowbridge_storage::{Disk, StorageError, load_value, save_value};
 use serde::{Deserialize, Serialize};
 
+use super::proposals::{MIN_MISDATING_ROUNDS, count_entries};
 use crate::piece_file::PieceFile;
 use crate::replica::StoreCipher;
 
@@ -50,9 +52,14 @@ pub(super) struct ValleyCatalog {
     pub waiting_contact_count: Option<u32>,
 }
 
-/// Orders the snapshots of one valley. Validators draft theirs in the same round, so the last may have fewer entries.
-fn get_rank(descriptor: &SnapshotDescriptor) -> impl Ord + use<> {
-    (descriptor.scope.round, descriptor.file.root)
+/// Orders the snapshots of one valley. Validators draft theirs in the same round, so the last may have fewer entries. Of two
+/// whose rounds are far apart, a later one that has no more than the earlier one is misdated.
+pub(super) fn is_superseded(old: &SnapshotDescriptor, new: &SnapshotDescriptor) -> bool {
+    if old.scope.round.abs_diff(new.scope.round) < MIN_MISDATING_ROUNDS {
+        return (old.scope.round, old.file.root) < (new.scope.round, new.file.root);
+    }
+    let get_rank = |scope: &SnapshotScope| (count_entries(scope), scope.record_end, Reverse(scope.round));
+    get_rank(&old.scope) < get_rank(&new.scope)
 }
 
 impl ValleyCatalog {
@@ -97,7 +104,7 @@ impl ValleyCatalog {
         let complete = certified.map(|(stored, file)| (&stored.descriptor, file)).filter(|&(descriptor, file)| {
             file.has_prefix(if needs_records { descriptor.file.count_pieces() } else { descriptor.count_log_pieces() })
         });
-        complete.max_by_key(|(descriptor, _)| get_rank(descriptor))
+        complete.reduce(|first, second| if is_superseded(second.0, first.0) { first } else { second })
     }
 
     /// Returns the snapshot that this node has built, and that is not certified yet.
@@ -162,10 +169,10 @@ impl Catalog {
         let built = stored.iter_mut().flatten().find(|it| !it.is_certified && it.descriptor == descriptor);
         let is_built = built.map(|built| built.is_certified = true).is_some();
         let is_new = !certified.contains(&descriptor)
-            && (certified.len() < KNOWN_SNAPSHOT_COUNT || get_rank(&certified[0]) < get_rank(&descriptor));
+            && (certified.len() < KNOWN_SNAPSHOT_COUNT || is_superseded(&certified[0], &descriptor));
         if is_new {
-            certified.push(descriptor);
-            certified.sort_by_key(get_rank);
+            let index = certified.iter().take_while(|known| is_superseded(known, &descriptor)).count();
+            certified.insert(index, descriptor);
             certified.drain(..certified.len().saturating_sub(KNOWN_SNAPSHOT_COUNT));
         }
         self.is_dirty |= is_built || is_new;
@@ -207,9 +214,9 @@ impl Catalog {
         disk: &mut dyn Disk,
     ) -> Result<(), StorageError> {
         let Some(valley) = self.valleys.get_mut(name) else { return Ok(()) };
-        let base_rank = valley.find_base(needs_records).map(|(base, _)| get_rank(base));
+        let Some(base) = valley.find_base(needs_records).map(|(base, _)| base.clone()) else { return Ok(()) };
         for (stored, file) in valley.entry.stored.iter_mut().zip(&mut valley.files) {
-            if stored.take_if(|stored| Some(get_rank(&stored.descriptor)) < base_rank).is_some() {
+            if stored.take_if(|stored| is_superseded(&stored.descriptor, &base)).is_some() {
                 self.is_dirty = true;
                 let result = file.clear_pieces(disk);
                 name_file(file, result)?;

@@ -8,10 +8,13 @@ use cowbridge_protocol::{
 };
 
 use super::builder::digest_records;
+use super::catalog::is_superseded;
 use crate::{Replica, Verdict};
 
 /// Five weeks.
 pub const SNAPSHOT_INTERVAL_ROUNDS: u32 = 70;
+/// A snapshot that is dated this far ahead is *misdated*: wrong clocks have certified it. The next one is due at once.
+pub(super) const MIN_MISDATING_ROUNDS: u32 = 2 * SNAPSHOT_INTERVAL_ROUNDS;
 /// Validators that hold other records than the proposer cannot sign a new snapshot. That must not cost every round.
 const PROPOSAL_INTERVAL_ROUNDS: u32 = 4;
 /// What a new charger would otherwise fetch.
@@ -20,19 +23,25 @@ const RECORD_BYTES: u64 = 64;
 /// A snapshot is not worth its bytes until those since the last one make up this fraction of them.
 const MIN_CHANGE_DIVISOR: u64 = 4;
 
-fn count_entries(scope: &SnapshotScope) -> u64 {
+pub(super) fn count_entries(scope: &SnapshotScope) -> u64 {
     scope.lengths.iter().map(|&(_, length)| u64::from(length)).sum()
 }
 
-fn is_interval_over(previous: Option<&SnapshotDescriptor>, round: u32) -> bool {
+fn is_misdated(snapshot: &SnapshotDescriptor, current_round: u32) -> bool {
+    snapshot.scope.round.saturating_sub(current_round) >= MIN_MISDATING_ROUNDS
+}
+
+/// Returns whether a snapshot of `round` may follow `previous` in `current_round`.
+fn is_interval_over(previous: Option<&SnapshotDescriptor>, round: u32, current_round: u32) -> bool {
     round.saturating_sub(previous.map_or(0, |previous| previous.scope.round)) >= SNAPSHOT_INTERVAL_ROUNDS
+        || previous.is_some_and(|previous| is_misdated(previous, current_round))
 }
 
 impl Replica {
     /// Returns the scope of the next snapshot of `valley`, if one is due in `round`.
     pub(super) fn draft_snapshot_scope(&self, valley: ValleyIndex, round: u32) -> Option<SnapshotScope> {
         let previous = self.find_certified_snapshot(valley);
-        is_interval_over(previous, round).then_some(())?;
+        is_interval_over(previous, round, round).then_some(())?;
         let logs = self.directory.get_valleys().get_valley(valley).logs.iter();
         let get_length = |log: ChargerId| self.get_log(log).get_confirmed().min(self.get_applied_length(log));
         let mut lengths = Vec::from_iter(logs.map(|&log| (log, get_length(log))).filter(|&(_, length)| length > 0));
@@ -45,7 +54,8 @@ impl Replica {
             let new_runs = records.iter().map(|run| run.end.saturating_sub(run.start.max(previous_end)));
             let new_bytes = count_entries(&scope).saturating_sub(count_entries(&previous.scope)) * ENTRY_BYTES
                 + new_runs.sum::<RecordNumber>() * RECORD_BYTES;
-            new_bytes * MIN_CHANGE_DIVISOR >= previous.file.size.into()
+            // No checkpoint can name a misdated snapshot, so no new charger can start from it.
+            (new_bytes * MIN_CHANGE_DIVISOR >= previous.file.size.into() || is_misdated(previous, round))
                 && previous.scope.lengths.iter().all(|&(log, length)| length <= scope.get_length(log))
         });
         is_worthwhile.then_some(scope)
@@ -56,7 +66,7 @@ impl Replica {
         let catalog = self.valley_snapshots.catalog.get_valley(&checkpoint.valley)?;
         let next = catalog.find_uncertified().filter(|next| {
             checkpoint.round.is_multiple_of(PROPOSAL_INTERVAL_ROUNDS)
-                && is_interval_over(catalog.get_newest(), next.scope.round)
+                && is_interval_over(catalog.get_newest(), next.scope.round, checkpoint.round)
         });
         next.into_iter().chain(catalog.get_newest()).find_map(|descriptor| descriptor.to_commitment(checkpoint))
     }
@@ -72,9 +82,12 @@ impl Replica {
             return Verdict::Valid;
         }
         // The newest one may have been certified at the same time as this one. A lying proposer thus at most doubles the rate.
-        let is_due = is_interval_over(catalog.list_certified().iter().nth_back(1), descriptor.scope.round)
+        let previous = catalog.list_certified().iter().nth_back(1);
+        let is_due = is_interval_over(previous, descriptor.scope.round, checkpoint.round)
             && catalog.get_newest().is_none_or(|newest| {
-                newest.scope.round < descriptor.scope.round && newest.scope.record_end <= descriptor.scope.record_end
+                (newest.scope.round < descriptor.scope.round || is_misdated(newest, checkpoint.round))
+                    && newest.scope.record_end <= descriptor.scope.record_end
+                    && is_superseded(newest, &descriptor)
             });
         if is_due {
             catalog.proposed.replace(Some(descriptor));
