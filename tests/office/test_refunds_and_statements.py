@@ -7,20 +7,26 @@ from bank_files import HOST_IBAN, PAYER_IBAN, format_details, format_entry
 from bank_office import create_payment_file, import_entries
 from cooperative import STATION_PASSWORD, Cooperative
 from station import TIMEOUT_S, Station, deliver_energy, wait_until
+from test_vouchers import read_vouchers, redeem_voucher
 
 pytest_plugins = ["office_fixtures"]
 
 
-@pytest.mark.parametrize("is_desk_payment_spent", [False, True])
+@pytest.mark.parametrize("sources", [("bank", "desk"), ("desk", "bank"), ("bank", "voucher")], ids="-".join)
 def test_refund_goes_to_the_payer_only_if_it_paid_the_unspent_credit(
-    cooperative: Cooperative, is_desk_payment_spent: bool
+    cooperative: Cooperative, sources: tuple[str, str]
 ) -> None:
+    cooperative.enable_app()
     cooperative.start_all()
     cooperative.create_phone("phone")
     cooperative.answer_request("phone", "collect", "--member=M1")
-    for is_at_desk in [is_desk_payment_spent, not is_desk_payment_spent]:
-        if is_at_desk:
+    for source in sources:
+        if source == "desk":
             cooperative.answer_request("phone", "top-up", "--kwh=1", "--reference=CASH")
+        elif source == "voucher":
+            order = ["C0", "--seller=Shop", "--count=1", "--value=0.40", "--output=codes.csv"]
+            cooperative.run_office("vouchers", "issue", *order)
+            redeem_voucher(cooperative, "phone", read_vouchers(cooperative.directory / "codes.csv")[0]["url"])
         else:
             import_entries(cooperative, format_entry("B1", "0.40", format_details("M1", iban=PAYER_IBAN)))
             cooperative.answer_request("phone", "collect")
@@ -45,7 +51,7 @@ def test_refund_goes_to_the_payer_only_if_it_paid_the_unspent_credit(
     cooperative.run_office("bank", "set-account", HOST_IBAN, "--payee=Inn")
     cooperative.run_office("correct-payout", "C0", "--amount-minor=100", "--reference=C1", "--reason=Snow")
     cooperative.run_office("close-period")
-    assert (PAYER_IBAN in create_payment_file(cooperative, "out.xml")) == is_desk_payment_spent
+    assert (PAYER_IBAN in create_payment_file(cooperative, "out.xml")) == (sources[1] == "bank")
 
 
 def test_errors_advise_no_phone_for_a_closed_member(cooperative: Cooperative) -> None:

@@ -354,15 +354,14 @@ impl<'a> CreditPositions<'a> {
         let (escrow_wh, deposited_wh) =
             account.map_or((0, 0), |account| (i64::from(account.escrow_wh), i64::from(account.deposited_wh)));
         let state = self.office.books.states.get(charger.to_index());
-        let [redeemed_wh, final_redeemed_wh] = state.map_or([0; 2], |state| {
-            [self.office.books.get_vouchers(state), state.get_vouchers()].map(|it| it.get_redeemed_wh(driver) as i64)
-        });
-        let redeemed_wh = redeemed_wh + sum_late_redeemed_wh(self.office, driver, charger);
+        let late_redeemed_wh = sum_late_redeemed_wh(self.office, driver, charger);
+        let redeemed_wh =
+            state.map_or(0, |state| state.get_vouchers().get_redeemed_wh(driver) as i64) + late_redeemed_wh;
         let mut position = Position {
             outflow: flows.outflow,
             funded_wh: allocated_wh + flows.incoming_wh + redeemed_wh - replaced_wh,
             redeemed_wh,
-            escrow_wh: escrow_wh + (allocated_wh - deposited_wh) + (redeemed_wh - final_redeemed_wh),
+            escrow_wh: escrow_wh + (allocated_wh - deposited_wh) + late_redeemed_wh,
             in_transit_wh: flows.incoming_wh - flows.taken_in_wh,
             late_wh: sum_late_spending_wh(self.office, driver, charger)
                 - sum_late_debt_wh(self.office, driver, charger),
@@ -392,8 +391,8 @@ impl<'a> CreditPositions<'a> {
         surpluses_wh.filter(|&(_, surplus_wh)| surplus_wh > 0).collect()
     }
 
-    /// Returns the drivers whose grants for forgiven advances include energy that closes have returned since, and that
-    /// energy.
+    /// Returns the drivers whose grants for forgiven advances include energy that closes have returned or vouchers have
+    /// repaid, and that energy.
     pub fn list_excess_forgiveness(self) -> BTreeMap<DriverId, i64> {
         let members = self.office.registry.members.iter().filter(|(_, member)| member.forgiveness_wh > 0);
         let excesses_wh =

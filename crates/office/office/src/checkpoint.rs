@@ -7,8 +7,8 @@ use serde::{Serialize, Serializer};
 use crate::Office;
 use crate::books::FlowTable;
 
-/// Precedes the contents. No checkpoint of release 0.3.0, whose loans have another layout, starts with it.
-const VERSION_4_PREFIX: [u8; 4] = [0, 0, 0, 4];
+/// Precedes the contents. No checkpoint of releases 0.3.0 to 0.5.0, whose loans have other layouts, starts with it.
+const VERSION_6_PREFIX: [u8; 4] = [0, 0, 0, 6];
 
 fn count_entries(states: &[LogState]) -> u64 {
     states.iter().map(|state| u64::from(state.get_length())).sum()
@@ -43,7 +43,7 @@ impl<'a> Checkpoints<'a> {
         books.checkpoint_entry_count = count_entries(&books.states);
         let (office, books) = (&*self.office, &self.office.books);
         let (states, flows) = (Steps(books.states.iter(), office), Steps(books.flows.by_charger.iter(), office));
-        Some(encode(&(VERSION_4_PREFIX, states, flows, &books.loans)))
+        Some(encode(&(VERSION_6_PREFIX, states, flows, &books.loans)))
     }
 
     /// Returns the state of each log, or none if `bytes` are malformed or ahead of the data directory.
@@ -52,7 +52,7 @@ impl<'a> Checkpoints<'a> {
         let is_held = |state: &LogState| {
             replica.has_log(state.get_log()) && state.get_length() <= replica.get_final_length(state.get_log())
         };
-        match bytes.strip_prefix(&VERSION_4_PREFIX).map(decode::<(Vec<LogState>, _, _)>) {
+        match bytes.strip_prefix(&VERSION_6_PREFIX).map(decode::<(Vec<LogState>, _, _)>) {
             Some(Ok((states, flows, loans))) if states.iter().all(is_held) => {
                 let guests = states.iter().flat_map(|state| state.get_vouchers().list_guests());
                 guests.for_each(|(driver, key)| self.office.registry.add_guest(driver, key));

@@ -1,7 +1,7 @@
 //! What each driver owes according to the final ledger, and how much of it is theirs to repay.
 //!
 //! A clerk's block or replacement of a key is a *decision*. Of the advances under the keys since the previous decision
-//! that no grant covered, the member bears one driver limit, and the rest is forgiven. They are summed at the decision
+//! that no credit covered, the member bears one driver limit, and the rest is forgiven. They are summed at the decision
 //! and at each key change within [`REPORT_TIMEOUT_S`] before it, and the highest sum counts. That amount depends on no
 //! later record. It is the sum of the write-offs, which stay on the chargers' caps, and of the grants with
 //! [`FORGIVENESS_GRANT`], which repay a write-off or return what the member has repaid.
@@ -28,9 +28,11 @@ struct KeyPeriod {
     advanced_wh: i64,
     /// What closes have subtracted from `required_total_wh`.
     returned_wh: i64,
+    /// The vouchers that were redeemed in the period, since the account's first advance.
+    redeemed_wh: i64,
     /// The length of the log after the last advance.
     log_length: u32,
-    /// The running total of grants and transfers that repays the last advance, less what closes have returned since.
+    /// The running total of grants, transfers and vouchers that repays the last advance, less what closes have returned since.
     required_total_wh: i64,
     /// [`Loan::taken_in_wh`] at the end of the period.
     taken_in_wh: i64,
@@ -39,9 +41,9 @@ struct KeyPeriod {
 /// The advances of one driver at one charger.
 #[derive(Clone, Default, Deserialize, Serialize)]
 pub(crate) struct Loan {
-    /// The first period with an advance, and every later one with an advance or a transfer.
+    /// The first period with an advance, and every later one with an advance, a transfer or a voucher.
     periods: Vec<KeyPeriod>,
-    /// The transfers into the account since its first advance.
+    /// The transfers and vouchers into the account since its first advance.
     taken_in_wh: i64,
     /// The time of the last advance, by the charger's clock.
     minute: u32,
@@ -54,10 +56,21 @@ pub(crate) type Loans = HashMap<DriverId, BTreeMap<ChargerId, Loan>>;
 pub(crate) fn track_loan(loans: &mut Loans, state: &LogState, driver: DriverId, kind: &PostingKind) {
     let loan = match kind {
         PostingKind::Advance { .. } => Some(loans.entry(driver).or_default().entry(state.get_log()).or_default()),
-        PostingKind::Close { .. } | PostingKind::TransferIn { .. } => {
+        PostingKind::Close { .. } | PostingKind::TransferIn { .. } | PostingKind::RedeemVoucher { .. } => {
             loans.get_mut(&driver).and_then(|loans| loans.get_mut(&state.get_log()))
         }
-        _ => None,
+        // Openings and grants count by their records, whenever they are deposited. The others add no credit.
+        PostingKind::OpenAccount { .. }
+        | PostingKind::Deposit { .. }
+        | PostingKind::BindKey { .. }
+        | PostingKind::OpenChannel { .. }
+        | PostingKind::Payment { .. }
+        | PostingKind::TransferOut { .. }
+        | PostingKind::TransferRequest(_)
+        | PostingKind::ExpiringRequest(_)
+        | PostingKind::Repayment { .. }
+        | PostingKind::SignPayment
+        | PostingKind::Recall { .. } => None,
     };
     let Some((loan, index)) = loan.and_then(|loan| Some((loan, state.find_account(driver)?))) else { return };
     let account = state.get_resident_account(index).expect("the books evict no account");
@@ -70,6 +83,7 @@ pub(crate) fn track_loan(loans: &mut Loans, state: &LogState, driver: DriverId, 
                 key_record: account.get_key_record(),
                 advanced_wh: earlier.advanced_wh + i64::from(amount_wh),
                 returned_wh: earlier.returned_wh,
+                redeemed_wh: earlier.redeemed_wh,
                 log_length: state.get_length(),
                 required_total_wh: i64::from(account.deposited_wh) + loan.taken_in_wh + net_debt_wh,
                 taken_in_wh: loan.taken_in_wh,
@@ -84,17 +98,18 @@ pub(crate) fn track_loan(loans: &mut Loans, state: &LogState, driver: DriverId, 
                 }
             }
         }
-        PostingKind::TransferIn { amount_wh, .. } => {
+        PostingKind::TransferIn { amount_wh, .. } | PostingKind::RedeemVoucher { amount_wh, .. } => {
             loan.taken_in_wh += i64::from(amount_wh);
             if let Some(&last) = loan.periods.last().filter(|period| period.key_record != account.get_key_record()) {
                 let key_record = account.get_key_record();
-                loan.periods.push(KeyPeriod { key_record, advanced_wh: 0, returned_wh: 0, ..last });
+                loan.periods.push(KeyPeriod { key_record, advanced_wh: 0, returned_wh: 0, redeemed_wh: 0, ..last });
             }
             if let Some(period) = loan.periods.last_mut()
                 && is_current(period)
                 && period.log_length < state.get_length()
             {
                 period.taken_in_wh = loan.taken_in_wh;
+                period.redeemed_wh += if kind.is_redemption() { i64::from(amount_wh) } else { 0 };
             }
         }
         _ => {}
@@ -147,7 +162,7 @@ pub(crate) struct DebtAssessment {
     pub debts: Vec<Debt>,
     /// Forgiven, but repaid by the member and not yet granted again.
     pub returnable_wh: u32,
-    /// Granted as forgiven, and then returned by a close too.
+    /// Granted as forgiven, although a close has returned it or a voucher has repaid it.
     pub excess_grant_wh: i64,
     /// The time of the last advance at a charger where a session under a revoked key is still open.
     pub open_session_minute: Option<u32>,
@@ -161,13 +176,18 @@ fn sum_earlier_grants_wh(member: &Member, charger: ChargerId, record: RecordNumb
     member.totals_wh.get(&charger).map_or(0, |&total_wh| i64::from(total_wh)) - later_wh
 }
 
-/// Returns whether a deposit at `charger` may be credit that the member has bought after a thief's advance there under
-/// `key_record`. That needs a decision on the key, and a grant after its revocation.
-pub(crate) fn has_grant_after_theft(member: &Member, charger: ChargerId, key_record: Option<RecordNumber>) -> bool {
+/// Returns whether a late repayment at `charger` may be credit that the member has bought after a thief's advance there
+/// under `key_record`. That needs a decision on the key, and a grant after its revocation or a late voucher.
+pub(crate) fn has_purchase_after_theft(
+    member: &Member,
+    charger: ChargerId,
+    key_record: Option<RecordNumber>,
+    has_late_voucher: bool,
+) -> bool {
     let total_wh = member.totals_wh.get(&charger).map_or(0, |&total_wh| i64::from(total_wh));
     let is_followed_by_grant = |(revocation, _)| sum_earlier_grants_wh(member, charger, revocation) < total_wh;
     member.find_decision(key_record).is_some()
-        && member.list_revocations(key_record).next().is_some_and(is_followed_by_grant)
+        && (has_late_voucher || member.list_revocations(key_record).next().is_some_and(is_followed_by_grant))
 }
 
 #[derive(Clone, Copy)]
@@ -289,10 +309,11 @@ impl<'a> Debts<'a> {
             Some((charger, loan.minute, uncovered_wh as u32, unpaid_wh, write_off_wh))
         }));
         accounts.sort_by_key(|&(charger, ..)| (node.is_active(charger), Reverse(charger)));
-        // A signed write-off stands although a restored ledger lacks other advances. Only a close can lower it.
+        // A signed write-off stands although a restored ledger lacks other advances. Only a close can lower it,
+        // or a voucher, which release 0.5.0 did not count as a repayment.
         let periods = loans.values().flat_map(|loan| &loan.periods);
         let revoked_periods = periods.filter(|period| member.find_decision(period.key_record).is_some());
-        let mut excess_wh = (-rest_wh).clamp(0, revoked_periods.map(|period| period.returned_wh).sum());
+        let mut excess_wh = (-rest_wh).clamp(0, revoked_periods.map(|it| it.returned_wh + it.redeemed_wh).sum());
         for (.., write_off_wh) in accounts.iter_mut().rev() {
             let reduction_wh = excess_wh.min(*write_off_wh);
             *write_off_wh -= reduction_wh;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use cowbridge_protocol::{ChargerId, DriverId, VoucherHash};
 use serde::Deserialize;
 
-use crate::debts::has_grant_after_theft;
+use crate::debts::has_purchase_after_theft;
 use crate::stopped_log::StoppedLog;
 use crate::{
     AbandonedLogs, CreditPositions, DebtChange, Debts, LogEnding, Office, OfficeError, PendingClose, PendingEntries,
@@ -158,12 +158,16 @@ impl<'a> LateSales<'a> {
     }
 }
 
-/// Returns what the driver's accepted redemptions at `charger` add to those that the ledger has since made final.
+/// Returns what the driver's redemptions at `charger` that are accepted or under a terminal head add to the final ones.
 pub(crate) fn sum_late_redeemed_wh(office: &Office, driver: DriverId, charger: ChargerId) -> i64 {
-    let Some(redemptions) = office.books.accepted_redemptions.get(&(driver, charger)) else { return 0 };
-    let counted = office.books.states.get(charger.to_index()).map(|state| office.books.get_vouchers(state));
-    let late = redemptions.iter().filter(|it| counted.is_none_or(|counted| counted.find_redeemer(&it.hash).is_none()));
-    late.map(|redemption| i64::from(redemption.amount_wh)).sum()
+    let state = office.books.states.get(charger.to_index());
+    let counted = state.map(|state| office.books.get_vouchers(state));
+    let terminal_wh = state.zip(counted).map_or(0, |(state, counted)| {
+        counted.get_redeemed_wh(driver) as i64 - state.get_vouchers().get_redeemed_wh(driver) as i64
+    });
+    let accepted = office.books.accepted_redemptions.get(&(driver, charger)).into_iter().flatten();
+    let late = accepted.filter(|it| counted.is_none_or(|counted| counted.find_redeemer(&it.hash).is_none()));
+    terminal_wh + late.map(|redemption| i64::from(redemption.amount_wh)).sum::<i64>()
 }
 
 /// Returns what accepted entries add to the driver's final debt at `charger`. It is negative if they repay it.
@@ -188,10 +192,10 @@ pub(crate) fn sum_late_debt_wh(office: &Office, driver: DriverId, charger: Charg
         true => (final_debt_wh - Debts::new(office).sum_forgiven_advances_wh(driver)).max(0),
         false => i64::MAX,
     };
-    let mut own_sequences = Vec::new();
+    let (mut own_sequences, has_late_voucher) = (Vec::new(), sum_late_redeemed_wh(office, driver, charger) > 0);
     let apply_change = |debt_wh: i64, change: &DebtChange| {
         let mut change_wh = change.change_wh.max(-debt_wh);
-        if change_wh > 0 && !has_grant_after_theft(member, charger, change.key_record) {
+        if change_wh > 0 && !has_purchase_after_theft(member, charger, change.key_record, has_late_voucher) {
             own_sequences.push(change.sequence);
         }
         if change.payment_sequence.is_none() {

@@ -100,5 +100,5 @@ pub use tariffs::{
 };
 pub use text::{normalize_identifier, normalize_text};
 pub use validators::{PlanPublisher, ValidatorSets, ValleyValidators};
-pub use vouchers::{BatchOrder, PageTerms, VoucherIssuer, Vouchers};
+pub use vouchers::{BatchOrder, PageTerms, RedemptionEntry, VoucherIssuer, Vouchers};
 pub use watermarks::{WATERMARK_DELAY_S, Watermarks};

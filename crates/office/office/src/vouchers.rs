@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    CODE_ALPHABET, ChargerId, Claim, DriverId, LedgerFormat, PrivateRecord, RecordMetadata, RecordNumber,
+    CODE_ALPHABET, ChargerId, Claim, DriverId, LedgerFormat, Operation, PrivateRecord, RecordMetadata, RecordNumber,
     VOUCHER_PAGE_LENGTH, VoucherBlock, VoucherCode, VoucherHash, VoucherPage, VoucherTicket, is_guest,
 };
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,14 @@ pub struct PageTerms {
     pub seller: String,
     /// What the seller keeps of each voucher's value.
     pub commission_minor: u32,
+}
+
+/// The entry that redeems a voucher.
+pub struct RedemptionEntry {
+    pub hash: VoucherHash,
+    pub sequence: u32,
+    /// By the charger's clock, in whole minutes since the roster's start.
+    pub time: i64,
 }
 
 pub struct BatchOrder {
@@ -80,6 +88,32 @@ impl<'a> Vouchers<'a> {
     ) -> impl Iterator<Item = (ChargerId, impl ExactSizeIterator<Item = (VoucherHash, DriverId)>)> {
         let logs = self.office.books.list_vouchers().filter(|(_, vouchers)| !vouchers.is_empty());
         logs.map(|(log, vouchers)| (log, vouchers.list_redemptions()))
+    }
+
+    /// Returns the entries of `log` that redeem `hashes`, as far as the office holds them. It reads the log backwards from
+    /// its last checked entry, so a recent redemption costs little.
+    pub fn locate_redemptions(self, log: ChargerId, mut hashes: HashSet<VoucherHash>) -> Vec<RedemptionEntry> {
+        let (replica, pages) = (self.office.node.get_replica(), &self.office.registry.vouchers.pages);
+        let states = replica.get_checked_state(log).into_iter().chain(self.office.books.states.get(log.to_index()));
+        let Some(state) = states.max_by_key(|state| state.get_length()) else { return Vec::new() };
+        let (mut minute, mut redemptions) = (state.get_minute(), Vec::new());
+        for (sequence, entry) in (0..state.get_length()).rev().map_while(|it| Some((it, replica.read_entry(log, it)?)))
+        {
+            let time = replica.get_directory().get_roster().start_time + 60 * i64::from(minute);
+            for operation in entry.operations.iter() {
+                if let Operation::RedeemVoucher { record, redemption, .. } = operation
+                    && let Some(hash) =
+                        pages.get(record).and_then(|page| page.hashes.get(usize::from(redemption.index)))
+                {
+                    redemptions.extend(hashes.take(hash).map(|hash| RedemptionEntry { hash, sequence, time }));
+                }
+            }
+            if hashes.is_empty() {
+                break;
+            }
+            minute = minute.wrapping_sub(entry.elapsed_minutes as u32);
+        }
+        redemptions
     }
 
     /// Returns the vouchers that the stopped `log` has redeemed on any branch that can become final or that the office

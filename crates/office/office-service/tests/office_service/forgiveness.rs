@@ -17,7 +17,7 @@ use crate::cooperative::Cooperative;
 use crate::recovery_codes::authorize_rotation;
 use crate::retirements::schedule_retirement;
 
-const DRIVER_LIMIT_WH: u32 = 30_000;
+pub const DRIVER_LIMIT_WH: u32 = 30_000;
 const CAP_WH: u32 = 500_000;
 
 fn sign_allowances(cooperative: &Cooperative, driver_limit_wh: u32) {
@@ -26,7 +26,7 @@ fn sign_allowances(cooperative: &Cooperative, driver_limit_wh: u32) {
 }
 
 /// Returns the cooperative after an advance of each of `amounts_wh`, from charger 1 on. None is final yet.
-fn create_cooperative(amounts_wh: &[u32]) -> Cooperative {
+pub fn create_cooperative(amounts_wh: &[u32]) -> Cooperative {
     let mut cooperative = Cooperative::new(3);
     sign_allowances(&cooperative, DRIVER_LIMIT_WH);
     cooperative.buy_credit(0, ChargerId(0), "A", "40.00");
@@ -36,7 +36,7 @@ fn create_cooperative(amounts_wh: &[u32]) -> Cooperative {
 }
 
 /// Gives member 0 the unenrolled phone `spare`, or with 0 confirms their current one.
-fn replace_phone(cooperative: &mut Cooperative, spare: usize) {
+pub fn replace_phone(cooperative: &mut Cooperative, spare: usize) {
     cooperative.phones.swap(0, spare);
     let request = cooperative.build_request(0, &[(ChargerId(0), 1)]);
     let answer = cooperative.call(ReplacePhone { member: "M0".into(), request });
@@ -51,7 +51,7 @@ fn rotate_key(cooperative: &mut Cooperative, spare: usize) {
     cooperative.try_collect(0, ChargerId(0)).unwrap();
 }
 
-fn run_days(cooperative: &mut Cooperative, day_count: u32) {
+pub fn run_days(cooperative: &mut Cooperative, day_count: u32) {
     for _ in 0..day_count {
         cooperative.advance_time(DAY_S);
         cooperative.spread_updates();
@@ -60,7 +60,7 @@ fn run_days(cooperative: &mut Cooperative, day_count: u32) {
 
 /// Asserts that the wallet and the books agree, and returns the balance and what has been forgiven.
 #[track_caller]
-fn read_balance_wh(cooperative: &mut Cooperative) -> [i64; 2] {
+pub fn read_balance_wh(cooperative: &mut Cooperative) -> [i64; 2] {
     cooperative.try_collect(0, ChargerId(0)).unwrap();
     let statement = cooperative.get_statement(0, None);
     let wallet_wh = cooperative.phones[0].get_balance(cooperative.advance_time(0)).get_total_wh();
@@ -414,7 +414,7 @@ fn refund_of_a_thiefs_disputed_and_forgiven_advances_leaves_no_debt() {
 }
 
 /// Member 0 pays 80.00, and a thief's two sessions are still open when 30 kWh are granted for them.
-fn grant_forgiveness_before_closes(cooperative: &mut Cooperative) -> [u32; 2] {
+pub fn grant_forgiveness_before_closes(cooperative: &mut Cooperative) -> [u32; 2] {
     let sequences = [1, 2].map(|charger| cooperative.start_session(0, charger, DRIVER_LIMIT_WH));
     replace_phone(cooperative, 1);
     cooperative.try_top_up(0, &[1, 2].map(|charger| (ChargerId(charger), 50_000)), "B").unwrap();

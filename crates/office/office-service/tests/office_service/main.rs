@@ -60,6 +60,7 @@ mod status_reports;
 mod surplus_orders;
 mod tariffs;
 mod validators;
+mod voucher_credit;
 mod vouchers;
 mod waiting_times;
 mod wallet_answers;

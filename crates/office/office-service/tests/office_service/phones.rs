@@ -89,7 +89,7 @@ fn pass_waiting_time(cooperative: &mut Cooperative) {
     (0..4).for_each(|_| assert_eq!(cooperative.spread_updates().failures, []));
 }
 
-fn enable_app(cooperative: &Cooperative) {
+pub fn enable_app(cooperative: &Cooperative) {
     let config = "url = \"http://127.0.0.1\"\nlisten = \"127.0.0.1:0\"\napp_directory = \"app\"";
     std::fs::write(cooperative.get_path("office/app.toml"), config).unwrap();
 }

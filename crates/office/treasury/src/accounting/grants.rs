@@ -5,6 +5,7 @@ use cowbridge_office::{FORGIVENESS_GRANT, IssuedGrant, Office};
 use cowbridge_protocol::{DriverId, GrantKind, RecordNumber};
 use serde::{Deserialize, Serialize};
 
+use crate::accounting::inflows::Inflows;
 use crate::accounting::payments::{Payment, PaymentKind, compute_match_key};
 use crate::recovery::missing_credit::MISSING_RECORD;
 use crate::{Account, Journal, Payments, Result, ReturnedGrants, SharedBalances, Treasury};
@@ -134,6 +135,7 @@ impl<'a> Grants<'a> {
         if self.treasury.execute(sql, row)? == 0 {
             return Ok(());
         }
+        Inflows::new(self.treasury).order_grant(driver, issued)?;
         if issued.kind == FORGIVENESS_GRANT {
             // The next refresh books it together with the write-off that it replaces.
             return Ok(());

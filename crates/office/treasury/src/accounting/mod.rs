@@ -10,6 +10,7 @@ pub(crate) mod grants;
 pub(crate) mod host_statement;
 pub(crate) mod host_timelines;
 pub(crate) mod hosts;
+pub(crate) mod inflows;
 pub(crate) mod journal;
 pub(crate) mod money;
 pub(crate) mod opening;

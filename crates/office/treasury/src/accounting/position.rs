@@ -1,7 +1,7 @@
 //! A member's position: their credit, their receivable and their refunds.
 //!
 //! [`compute_position`] is a pure function of records, final entries and decisions, in canonical order. Credit is one
-//! sequence of lots, in the order of the records that grant it, and the energy that sessions have used is a prefix of it.
+//! sequence of lots, in the order of its inflows, and the energy that sessions have used is a prefix of it.
 
 use cowbridge_balance::{Lot, Lots};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ pub(crate) enum AccountState {
 /// All credit that a driver has ever had, spent or not.
 #[derive(Default)]
 pub(crate) struct Supply {
-    /// The opening balance, the top-ups by record, the credit whose record is lost, and last the surplus credit.
+    /// The opening balance, the inflows in their order, the credit whose record is lost, and last the surplus credit.
     pub lots: Lots,
     /// `lots` without the make-goods that return the member's own credit. Refunds pay what these were bought for.
     pub original_lots: Lots,

@@ -4,18 +4,12 @@ use cowbridge_balance::{Lot, Lots};
 use cowbridge_protocol::DriverId;
 use serde::Deserialize;
 
+use crate::accounting::inflows::Inflows;
 use crate::accounting::money::Tariffs;
 use crate::accounting::payouts::Repayment;
 use crate::accounting::position::{AccountState, PositionInputs, RefundedDispute, Supply};
 use crate::recovery::missing_credit::MISSING_RECORD;
 use crate::{MemberRow, Periods, Prices, Result, Treasury};
-
-/// The energy, the value, whether it is a make-good, the energy that returns the member's own credit, and two sort keys.
-type SupplyRow = (i64, i64, bool, i64, i64, i64);
-
-const RETURNED_SQL: &str = "iif(payments.kind IS NOT 'make_good', 0, coalesce(
-    (SELECT payments.amount_wh FROM disputes WHERE driver = ?1 AND payment = payments.id),
-    (SELECT sum(energy_wh) FROM doubt_make_goods WHERE payment = payments.id), 0))";
 
 /// Period 0 has the sessions of the closed periods that precede the books in money.
 const USAGE_SQL: &str = "
@@ -92,19 +86,8 @@ impl<'a> InputReader<'a> {
             supply.original_lots.0.extend((original.energy_wh > 0).then_some(original));
         };
         push_lot(self.build_opening_lot(opening_wh), 0);
-        let sql = format!(
-            "SELECT grants.amount_wh, coalesce(surplus_grants.value_minor, payments.value_minor, unmatched_minor, stated_value_minor, 0),
-                    payments.kind IS 'make_good', {RETURNED_SQL}, grants.record, 0
-             FROM grants LEFT JOIN surplus_grants USING (record) LEFT JOIN payments USING (record)
-             WHERE grants.driver = ?1 AND grants.kind = 'top-up'
-             UNION ALL SELECT amount_wh, value_minor, 0, 0, last_grant, id
-             FROM voucher_redemptions JOIN voucher_hashes USING (hash) JOIN voucher_batches USING (batch) WHERE driver = ?1
-             ORDER BY 5, 6"
-        );
-        for (energy_wh, value_minor, is_gift, returned_wh, ..) in
-            self.treasury.query_rows::<SupplyRow>(&sql, [driver])?
-        {
-            push_lot(Lot::new(energy_wh, value_minor, is_gift), returned_wh);
+        for inflow in Inflows::new(self.treasury).list_inflows(driver)? {
+            push_lot(Lot::new(inflow.energy_wh, inflow.value_minor, inflow.is_make_good), inflow.returned_wh);
         }
         missing.0.into_iter().chain(surplus.0).for_each(|lot| push_lot(lot, 0));
         Ok(supply)

@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 use cowbridge_balance::{Lot, Lots};
 use cowbridge_protocol::{ChargerId, DriverId};
 
+use crate::accounting::inflows::Inflows;
+use crate::accounting::money::scale_rounded;
 use crate::{DisputedForgiveness, ForgivenDebts, Positions, Prices, Result, Treasury};
 
 #[derive(Clone, Copy)]
@@ -29,11 +31,12 @@ impl<'a> SurplusCredit<'a> {
     /// Returns the price of the driver's last purchase before their first grant of `kind` that is for `charger` or for
     /// none.
     fn find_purchase_price(self, driver: DriverId, kind: &str, charger: Option<ChargerId>) -> Result<Option<u32>> {
-        let sql = "SELECT (1000 * value_minor + grants.amount_wh / 2) / grants.amount_wh FROM grants JOIN payments USING (record)
-                   WHERE grants.driver = ?1 AND payments.kind != 'make_good' AND record < (
-                       SELECT min(record) FROM grants WHERE driver = ?1 AND (kind = ?2 OR stranded_at = ?3))
-                   ORDER BY record DESC LIMIT 1";
-        self.treasury.find_row(sql, (driver, kind, charger))
+        let sql = "SELECT min(record) FROM grants WHERE driver = ? AND (kind = ? OR stranded_at = ?)";
+        let (first_record,): (Option<i64>,) = self.treasury.query_row(sql, (driver, kind, charger))?;
+        let inflows = Inflows::new(self.treasury).list_inflows(driver)?;
+        let purchase =
+            inflows.iter().rfind(|it| !it.is_make_good && it.energy_wh > 0 && Some(it.record) < first_record);
+        Ok(purchase.map(|it| scale_rounded(it.value_minor, 1_000, it.energy_wh) as u32))
     }
 
     /// Returns the price of the driver's first make-good for credit in doubt at `charger`.
@@ -46,7 +49,7 @@ impl<'a> SurplusCredit<'a> {
     /// Replaces each driver's surplus credit. It has three causes:
     ///
     /// - `replaced_wh`: outflows, replacements, settlements and compensations have taken more than there was at a charger.
-    /// - `excess_grants_wh`: closes have returned what a grant has forgiven.
+    /// - `excess_grants_wh`: closes have returned, or vouchers have repaid, what a grant has forgiven.
     /// - `disputed`: disputes have returned what is forgiven.
     ///
     /// The energy of the last two no longer counts as forgiven.

@@ -7,6 +7,7 @@ use cowbridge_office::{AcceptedRedemption, AccountReader, Office, Vouchers, norm
 use cowbridge_protocol::{ChargerId, DriverId, PrivateRecord, RecordNumber, VoucherHash};
 use serde_bytes::ByteBuf;
 
+use crate::accounting::inflows::Inflows;
 use crate::reports::vouchers::{VoucherRow, VoucherState};
 use crate::{Account, Journal, LateSaleIndex, Result, Treasury, VoucherReports};
 
@@ -192,7 +193,7 @@ impl<'a> VoucherBooks<'a> {
                 self.book_redemption(charger, hash, driver, time)?;
             }
         }
-        Ok(())
+        Inflows::new(self.treasury).order_redemptions(office)
     }
 
     fn book_redemption(self, charger: ChargerId, hash: VoucherHash, driver: DriverId, time: i64) -> Result<()> {
@@ -200,7 +201,8 @@ impl<'a> VoucherBooks<'a> {
                    WHERE hash = ?";
         let (batch, number, amount_wh, value_minor): (String, u16, i64, i64) =
             self.treasury.query_row(sql, [hash.0])?;
-        let sql = "INSERT INTO voucher_redemptions SELECT NULL, ?1, ?2, ?3, coalesce(max(record), -1) FROM grants WHERE driver = ?3";
+        let sql = "INSERT INTO voucher_redemptions (hash, charger, driver, last_grant)
+                   SELECT ?1, ?2, ?3, coalesce(max(record), -1) FROM grants WHERE driver = ?3";
         self.treasury.execute(sql, (hash.0, charger, driver))?;
         let serial = format_serial(&batch, number);
         let entry = Journal::new(self.treasury).begin_entry("voucher redeemed", time).with_driver(driver)?;

@@ -159,10 +159,11 @@ impl<'a> PaymentFiles<'a> {
                 // unspent credit is the newest, so the bank payments after any other payment must cover it.
                 let sql = "WITH collected AS MATERIALIZED (
                                SELECT kind, record, value_minor FROM payments
-                               WHERE (member_id = ?1 OR driver = ?3) AND record NOT NULL AND void_kind IS NULL)
+                               WHERE (member_id = ?1 OR driver = ?3) AND record NOT NULL AND void_kind IS NULL
+                               UNION ALL SELECT kind, record, value_minor FROM inflows WHERE kind = 'voucher' AND driver = ?3)
                            SELECT min(iban) FROM bank_transactions WHERE member_id = ?1 AND state = 'credited'
                            HAVING count(DISTINCT iban) = 1 AND sum(amount_minor) >= abs(?2) AND NOT EXISTS (
-                               SELECT 1 FROM collected AS other WHERE kind IN ('desk', 'opening') AND abs(?2) >
+                               SELECT 1 FROM collected AS other WHERE kind IN ('desk', 'opening', 'voucher') AND abs(?2) >
                                (SELECT total(value_minor) FROM collected WHERE kind = 'bank' AND record > other.record))";
                 let payer_iban = match reference {
                     "" => self.treasury.find_row(sql, (&member.member_id, payable.amount_minor, member.driver))?,

@@ -46,7 +46,8 @@ pub(crate) const VERSION_5_FILES: &[&str] = &[
 ];
 
 /// One file for each topic. Each alters tables of version 5 and converts their rows.
-pub(crate) const VERSION_6_FILES: &[&str] = &[include_str!("schema/version_6/sale_dates.sql")];
+pub(crate) const VERSION_6_FILES: &[&str] =
+    &[include_str!("schema/version_6/inflows.sql"), include_str!("schema/version_6/sale_dates.sql")];
 
 /// Triggers refuse to update or delete their rows.
 pub(crate) const APPEND_ONLY_TABLES: &[&str] = &[
