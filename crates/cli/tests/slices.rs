@@ -40,11 +40,11 @@ fn planned_quorum_sets_pass_the_check() {
 #[test]
 fn plan_has_an_echo_rule_once_the_roster_allows_one() {
     let directory = TempDir::new().unwrap();
-    for (charger_count, expected) in [(59, [54, 21]), (69, [51, 18])] {
+    for (charger_count, expected) in [(59, json!([null, 21])), (69, json!([51, 18]))] {
         let rows = String::from_iter((0..charger_count).map(|charger| format!("C{charger},V{}\n", charger / 2)));
         write_file(&directory, "chargers.csv", &format!("charger_id,valley\n{rows}"));
         let (_, plan) = run_cowbridge(&directory, "slices plan chargers.csv");
-        assert_eq!(json!([plan["fast_threshold"], plan["replacement_slack"]]), json!(expected));
+        assert_eq!(json!([plan["fast_threshold"], plan["replacement_slack"]]), expected);
     }
 }
 

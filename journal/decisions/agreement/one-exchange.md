@@ -241,6 +241,8 @@ Seeds 2, 3 and 4 meet the aim of 85 h. Seed 5 misses it: its p99 hardly moved, a
 
 ## In the default
 
+Since 0.6.0 this holds only with `one_exchange = true`: see [the bug](../../bugs/0.6.0/fast-path-and-stricter-owners.md).
+
 The fast path is now on by default, at the full margin only. Its one precondition is local: a charger counts only members whose statements declare its own set.
 Unless the liars split that set, the honest ones among them are a quorum that nobody can block, so every charger that is intertwined with it agrees, whatever its set.
 `one_exchange_holds_with_owners_who_pick_their_own_sets` checks this on random systems in which a third of the owners pick an arbitrary set.

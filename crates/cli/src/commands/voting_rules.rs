@@ -4,7 +4,7 @@ use cowbridge_slices::VotingRules;
 
 #[derive(clap::Args)]
 pub struct VotingRuleArguments {
-    /// Found the cooperative without an echo rule, as release 0.2.0 did
+    /// Found the cooperative without an echo rule, and with `one_exchange = true` at every charger
     #[arg(long)]
     vote_on_sight: bool,
     /// Vote on sight, and never finalize on a fast quorum

@@ -44,6 +44,7 @@ fn transfer_from_a_valley_that_the_destination_only_has_certified_is_spent_once(
     cooperative.advance_clock(0);
     cooperative.issue_charger("e", "--valley s");
     cooperative.edit_config("e", "meter = ", "valley_states = { n = \"certified\" }\nmeter = ");
+    CHARGERS.iter().for_each(|name| cooperative.edit_config(name, "meter = ", "one_exchange = true\nmeter = "));
     CHARGERS.iter().chain(&["e"]).for_each(|name| cooperative.start_charger(name));
     cooperative.top_up("a", 30);
     cooperative.run_command("phone usual-chargers a");

@@ -46,18 +46,13 @@ impl Federation {
         self.get_echo_rule().is_none_or(|rule| rule.is_required_by(self.get_own_set()))
     }
 
-    /// Returns whether the certificate threshold suffices for this node. Otherwise it needs a whole quorum.
-    pub fn has_short_certificates(&self) -> bool {
-        self.has_fast_quorums() && self.get_echo_rule().is_some()
-    }
-
-    /// Returns whether the signers of a checkpoint are a whole quorum or, for a node that has fast quorums under an
-    /// echo rule, reach the certificate threshold.
+    /// Returns whether the signers of a checkpoint are a whole quorum or, for a node with short certificates,
+    /// reach the certificate threshold.
     pub fn is_certificate(&self, has_signed: impl Fn(NodeIndex) -> bool) -> bool {
         let get_lengths = |node| [u32::from(has_signed(node))];
         let reaches_threshold =
             |rule: &EchoRule| rule.find_reached_lengths(rule.get_certificate_threshold(), &get_lengths) == [1];
-        (self.has_fast_quorums() && self.get_echo_rule().is_some_and(reaches_threshold))
+        (self.has_short_certificates() && self.get_echo_rule().is_some_and(reaches_threshold))
             || self.find_slice_lengths(get_lengths) == [1]
     }
 }

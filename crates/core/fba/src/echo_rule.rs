@@ -52,6 +52,12 @@ impl EchoRule {
         Self::new(planned_set.clone(), planned_set.count_tolerated_members()?).ok()
     }
 
+    /// Returns whether any `fault_count + 1` validators split the planned set. Otherwise they can make two nodes with that
+    /// set conflict on the fast path, although the two are intertwined.
+    pub fn tolerates_every_non_splitting_set(&self) -> bool {
+        2 * self.planned_set.threshold as usize <= self.planned_set.count_members() + self.fault_count as usize + 1
+    }
+
     /// Ignores the order of the validators. `set` is valid.
     pub(crate) fn is_planned_set(&self, set: &QuorumSet) -> bool {
         let QuorumSet { threshold, validators, .. } = &self.planned_set;

@@ -22,6 +22,8 @@ pub struct Federation {
     /// The fast set of `own_set`, if one-exchange finality is enabled and `own_set` has one.
     fast_set: Option<QuorumSet>,
     echo_rule: Option<Arc<EchoRule>>,
+    /// Whether the certificate threshold of `echo_rule` suffices for this node.
+    has_short_certificates: bool,
     /// Sorted by node. Equal sets are the same allocation, `own_set` included. Under an echo rule, another node has an
     /// element only if it does not count as silent.
     declared_sets: Vec<(NodeIndex, Arc<QuorumSet>)>,
@@ -59,6 +61,7 @@ impl Federation {
             own_set,
             fast_set: None,
             echo_rule: None,
+            has_short_certificates: false,
             declared_sets,
             members: Vec::new(),
             non_core_members: BTreeSet::new(),
@@ -80,12 +83,14 @@ impl Federation {
         };
     }
 
-    pub(crate) fn has_fast_quorums(&self) -> bool {
-        self.fast_set.is_some()
+    /// Returns whether the certificate threshold suffices for this node. Otherwise it needs a whole quorum.
+    pub fn has_short_certificates(&self) -> bool {
+        self.has_short_certificates
     }
 
     /// Votes on a majority's echoes instead of on sight. It must precede every other change.
-    pub(crate) fn set_echo_rule(&mut self, echo_rule: Arc<EchoRule>) {
+    pub(crate) fn set_echo_rule(&mut self, echo_rule: Arc<EchoRule>, allows_short_certificates: bool) {
+        self.has_short_certificates = allows_short_certificates && echo_rule.is_planned_set(&self.own_set);
         self.echo_rule = Some(echo_rule);
         self.rebuild_members();
     }

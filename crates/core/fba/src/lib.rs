@@ -27,6 +27,6 @@ pub use cowbridge_ids::ChargerId as NodeIndex;
 pub use echo_rule::{EchoRule, EchoRuleError};
 pub use federation::{Federation, Tally};
 pub use one_exchange::{OneExchangeError, check_one_exchange};
-pub use policy::{PlanConsent, QuorumPolicy, QuorumRule};
+pub use policy::{FastPath, PlanConsent, QuorumPolicy, QuorumRule};
 pub use quorum_set::{MAX_QUORUM_SET_DEPTH, QuorumSet, QuorumSetError};
 pub use succession::{PlanFederation, PlanId, PlanSwitch, Succession, Terms};

@@ -7,18 +7,39 @@ use serde::{Deserialize, Serialize};
 
 use crate::{EchoRule, Federation, NodeIndex, QuorumSet};
 
+/// Where a node finalizes on a fast quorum. See [`Federation::enable_one_exchange`].
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
+pub enum FastPath {
+    Never,
+    /// Wherever its set has fast quorums. It can then conflict with an intertwined node that has another set.
+    Always,
+    /// Under an echo rule that [covers the planned set](EchoRule::tolerates_every_non_splitting_set). Elsewhere the
+    /// owners write their own sets, and a node cannot know who is intertwined with it.
+    #[default]
+    UnderEchoRule,
+}
+
+impl FastPath {
+    pub fn is_enabled(self, echo_rule: Option<&EchoRule>) -> bool {
+        match self {
+            Self::Never => false,
+            Self::Always => true,
+            Self::UnderEchoRule => echo_rule.is_some_and(EchoRule::tolerates_every_non_splitting_set),
+        }
+    }
+}
+
 /// How one node judges the logs of one origin valley. Clones share the quorum set.
 #[derive(Clone, Debug, Deserialize, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize)]
 pub struct QuorumRule {
     pub quorum_set: Arc<QuorumSet>,
-    /// See [`Federation::enable_one_exchange`].
-    pub has_fast_path: bool,
+    pub fast_path: FastPath,
 }
 
 impl QuorumRule {
-    /// Returns a rule with the fast path.
+    /// Returns a rule with [`FastPath::Always`].
     pub fn new(quorum_set: impl Into<Arc<QuorumSet>>) -> Self {
-        Self { quorum_set: quorum_set.into(), has_fast_path: true }
+        Self { quorum_set: quorum_set.into(), fast_path: FastPath::Always }
     }
 
     /// `own_node` is `None` for a node that casts no vote on these logs.
@@ -30,9 +51,9 @@ impl QuorumRule {
     pub fn build_plan_federation(&self, own_node: Option<NodeIndex>, echo_rule: Option<Arc<EchoRule>>) -> Federation {
         let mut federation = Federation::new(own_node, self.quorum_set.clone());
         if let Some(echo_rule) = echo_rule {
-            federation.set_echo_rule(echo_rule);
+            federation.set_echo_rule(echo_rule, self.fast_path != FastPath::Never);
         }
-        if self.has_fast_path {
+        if self.fast_path.is_enabled(federation.get_echo_rule()) {
             federation.enable_one_exchange();
         }
         federation
@@ -76,10 +97,10 @@ impl QuorumPolicy {
         [&self.default_rule].into_iter().chain(self.valley_rules.values())
     }
 
-    /// Sets `has_fast_path` in every rule.
-    pub fn with_fast_path(mut self, has_fast_path: bool) -> Self {
-        self.default_rule.has_fast_path = has_fast_path;
-        self.valley_rules.values_mut().for_each(|rule| rule.has_fast_path = has_fast_path);
+    /// Sets `fast_path` in every rule.
+    pub fn with_fast_path(mut self, fast_path: FastPath) -> Self {
+        self.default_rule.fast_path = fast_path;
+        self.valley_rules.values_mut().for_each(|rule| rule.fast_path = fast_path);
         self
     }
 }

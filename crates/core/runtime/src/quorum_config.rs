@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
-use cowbridge_fba::{PlanConsent, QuorumPolicy, QuorumRule};
+use cowbridge_fba::{FastPath, PlanConsent, QuorumPolicy, QuorumRule};
 use cowbridge_protocol::{ChargerId, Directory};
 use cowbridge_slices::{NamedQuorumSet, ResolveError};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ const ROSTER_ADVICE: &str = "check the spelling, or install the office's current
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct QuorumConfig {
-    /// `false` disables fast quorums.
+    /// `false` disables fast quorums, and `true` enables them without an echo rule too. See [`FastPath`].
     pub one_exchange: Option<bool>,
     /// `false` pins the configured sets. Otherwise a set follows the office's plans if it contains the office's set.
     pub follow_plans: Option<bool>,
@@ -44,6 +44,14 @@ impl QuorumConfig {
         }
     }
 
+    fn get_fast_path(&self) -> FastPath {
+        match self.one_exchange {
+            None => FastPath::default(),
+            Some(true) => FastPath::Always,
+            Some(false) => FastPath::Never,
+        }
+    }
+
     /// Resolves the names of chargers and valleys. `path` is the configuration file, for error messages.
     pub fn resolve_policy(&self, directory: &Directory, path: &Path) -> Result<QuorumPolicy, RuntimeError> {
         let reject = |reason: String| RuntimeError::reject_file(path, reason);
@@ -55,9 +63,9 @@ impl QuorumConfig {
                 _ => reject(format!("{key}: {error}")),
             })
         };
-        let has_fast_path = self.one_exchange != Some(false);
+        let fast_path = self.get_fast_path();
         let resolve_rule =
-            |key: &str, set| resolve_set(key, set).map(|set| QuorumRule { quorum_set: set.into(), has_fast_path });
+            |key: &str, set| resolve_set(key, set).map(|set| QuorumRule { quorum_set: set.into(), fast_path });
         let default_rule = resolve_rule("quorum_set", &self.quorum_set)?;
         let valleys =
             std::collections::HashSet::<&str>::from_iter(list_chargers().map(|(info, _)| info.valley.as_str()));
@@ -73,5 +81,23 @@ impl QuorumConfig {
             min_fault_tolerance: self.min_plan_tolerance.unwrap_or(0),
         };
         Ok(QuorumPolicy { default_rule, valley_rules, plan_consent })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No release has written `one_exchange` into a file, so existing installations get the default too.
+    #[test]
+    fn fast_path_needs_an_echo_rule_unless_the_owner_enables_it() {
+        for (line, expected) in [
+            ("", FastPath::UnderEchoRule),
+            ("one_exchange = true", FastPath::Always),
+            ("one_exchange = false", FastPath::Never),
+        ] {
+            let text = format!("{line}\n[quorum_set]\nthreshold = 1\nvalidators = ['a']");
+            assert_eq!(toml::from_str::<QuorumConfig>(&text).unwrap().get_fast_path(), expected, "line={line:?}");
+        }
     }
 }

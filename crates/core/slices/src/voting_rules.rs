@@ -1,12 +1,12 @@
 //! The voting rules with which a cooperative is founded.
 
-use cowbridge_fba::{EchoRule, QuorumSet, check_one_exchange};
+use cowbridge_fba::{EchoRule, FastPath, QuorumSet, check_one_exchange};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum VotingRules {
-    /// An [`EchoRule`] for each valley whose sets gain from one, and otherwise `OnSight`.
+    /// An [`EchoRule`] for each valley whose sets gain from one, and otherwise `TwoExchanges`.
     #[default]
     OnEchoes,
     /// Votes on sight, with fast quorums. Without a fast quorum it takes one exchange fewer than an echo rule, but a
@@ -18,8 +18,12 @@ pub enum VotingRules {
 }
 
 impl VotingRules {
-    pub fn has_fast_path(self) -> bool {
-        self != Self::TwoExchanges
+    pub fn get_fast_path(self) -> FastPath {
+        match self {
+            Self::OnEchoes => FastPath::UnderEchoRule,
+            Self::OnSight => FastPath::Always,
+            Self::TwoExchanges => FastPath::Never,
+        }
     }
 
     /// `quorum_sets` has each charger's set for the logs of one valley.
@@ -31,7 +35,9 @@ impl VotingRules {
 
     /// Returns the outermost threshold of a fast quorum, if all of `quorum_sets` follow one set that has them.
     pub fn find_fast_threshold(self, quorum_sets: &[QuorumSet]) -> Option<usize> {
-        let fast_set = self.has_fast_path().then(|| check_one_exchange(quorum_sets).ok()?.derive_fast_set().ok())??;
-        Some(self.find_echo_rule(quorum_sets).map_or(fast_set.threshold as usize, |rule| rule.get_fast_threshold()))
+        let echo_rule = self.find_echo_rule(quorum_sets);
+        let is_enabled = self.get_fast_path().is_enabled(echo_rule.as_ref());
+        let fast_set = is_enabled.then(|| check_one_exchange(quorum_sets).ok()?.derive_fast_set().ok())??;
+        Some(echo_rule.map_or(fast_set.threshold as usize, |rule| rule.get_fast_threshold()))
     }
 }

@@ -123,7 +123,7 @@ pub fn simulate_with_hook(
         Some(cache.clone()),
     )?
     .with_founding_allowances(scenario, options.allowance)?;
-    let build_policy = |charger| quorum_sets.build_policy(charger).with_fast_path(options.voting_rules.has_fast_path());
+    let build_policy = |charger| quorum_sets.build_policy(charger).with_fast_path(options.voting_rules.get_fast_path());
     let policies = Vec::from_iter(ChargerId::range(0..scenario.chargers.len() as u32).map(build_policy));
     let create_site = |charger: ChargerId| {
         let has_fault = scenario.faults.iter().any(|fault| !fault.kind.targets_driver() && fault.target == charger.0);

@@ -1,6 +1,6 @@
 //! Certificates, together with stricter and weaker owners, changes of plan, closures and lost data directories.
 
-use cowbridge_fba::{EchoRule, NodeIndex, QuorumRule, QuorumSet};
+use cowbridge_fba::{EchoRule, FastPath, NodeIndex, QuorumRule, QuorumSet};
 use itertools::iproduct;
 
 use crate::closures::create_all_events;
@@ -66,8 +66,8 @@ fn threshold_is_a_splitting_and_a_blocking_set() {
 #[test]
 fn only_a_node_with_fast_quorums_takes_fewer_signers_than_a_quorum() {
     let set = QuorumSet::new_flat(43, NodeIndex::range(0..69));
-    for (has_fast_path, expected_count) in [(true, 27), (false, 43)] {
-        let rule = QuorumRule { has_fast_path, ..QuorumRule::new(set.clone()) };
+    for (fast_path, expected_count) in [(FastPath::Always, 27), (FastPath::UnderEchoRule, 27), (FastPath::Never, 43)] {
+        let rule = QuorumRule { fast_path, ..QuorumRule::new(set.clone()) };
         let mut federation = rule.build_plan_federation(None, EchoRule::with_full_tolerance(&set).map(Into::into));
         NodeIndex::range(0..69).for_each(|node| _ = federation.declare_quorum_set(node, &set));
         // The signers beyond the set never count.

@@ -8,13 +8,13 @@ mod closures;
 mod echo_rule;
 mod first_plans;
 mod generators;
-mod known_issues;
 mod lanes;
 mod model;
 mod non_core;
 mod one_exchange;
 mod random_runs;
 mod regions;
+mod stricter_owners;
 mod two_exchanges;
 
 fn is_large_run() -> bool {

@@ -17,7 +17,7 @@ pub struct PlanTolerance {
     pub extra_byzantine_counts: Vec<usize>,
     /// Whether the busiest 5% of the roster can neither split nor block.
     pub tolerates_busiest_chargers: bool,
-    /// The greatest of any valley. `None` unless, for each valley, all chargers follow one set that has fast quorums.
+    /// The greatest of any valley. `None` unless, for each valley, all chargers follow one set that has an echo rule.
     pub fast_threshold: Option<usize>,
     /// The silent validators with which the office can still replace stranded credit.
     pub replacement_slack: usize,

@@ -44,7 +44,7 @@ impl<'a> Network<'a> {
         quorum_sets.iter().enumerate().for_each(|(charger, set)| listeners.entry(set).or_default().push(charger));
         let echo_rule = rules.find_echo_rule(quorum_sets).map(Arc::new);
         let build_view = |(own_set, chargers): (&QuorumSet, _)| {
-            let rule = QuorumRule { quorum_set: own_set.clone().into(), has_fast_path: rules.has_fast_path() };
+            let rule = QuorumRule { quorum_set: own_set.clone().into(), fast_path: rules.get_fast_path() };
             (declare_quorum_sets(rule.build_plan_federation(None, echo_rule.clone()), quorum_sets), chargers)
         };
         let federations: Vec<_> = listeners.into_iter().map(build_view).collect();

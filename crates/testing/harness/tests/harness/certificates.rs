@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use cowbridge_fba::{EchoRule, PlanId, QuorumPolicy, QuorumRule, QuorumSet};
+use cowbridge_fba::{EchoRule, FastPath, PlanId, QuorumPolicy, QuorumRule, QuorumSet};
 use cowbridge_harness::{Branch, Cooperative, Founding, ROUND_S, ScriptedCharger, open_empty_office};
 use cowbridge_node::{Node, Verdict};
 use cowbridge_office::{PlanPublisher, ValidatorSets};
@@ -322,7 +322,7 @@ fn conflicting_certificate_reverses_no_finality() {
 #[test]
 fn without_one_exchange_a_whole_quorum_certifies() {
     let (mut cooperative, chargers) = (create_cooperative(), list_chargers(0..13));
-    edit_policies(&mut cooperative, &chargers, |policy| *policy = policy.clone().with_fast_path(false));
+    edit_policies(&mut cooperative, &chargers, |policy| *policy = policy.clone().with_fast_path(FastPath::Never));
     cooperative.buy_energy(DriverId(0), ORIGIN, 1_000).unwrap();
     assert_eq!(cooperative.certify_among(&chargers), 1);
     assert!(get_checkpoints(&cooperative, DISTANT).get_certificate().unwrap().list_signatures().len() >= 6);

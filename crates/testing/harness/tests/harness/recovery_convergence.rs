@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use cowbridge_fba::{QuorumPolicy, QuorumRule, QuorumSet};
+use cowbridge_fba::{FastPath, QuorumPolicy, QuorumRule, QuorumSet};
 use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, UniformDraft};
 use cowbridge_node::RecordLookup;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DriverId, Operation, Scope, TopUpRequest};
@@ -69,7 +69,7 @@ fn fast_quorum_converges_after_a_voter_loses_its_data_directory() {
     for (has_fast_path, loses_data) in [(true, false), (false, true), (true, true)] {
         let (mut cooperative, mut claims) = (Cooperative::new(&FOUNDING), [[None; 2]; 33]);
         for machine in cooperative.machines.iter_mut().filter(|_| !has_fast_path) {
-            machine.policy = QuorumPolicy::from(quorum_set.clone()).with_fast_path(false);
+            machine.policy = QuorumPolicy::from(quorum_set.clone()).with_fast_path(FastPath::Never);
             machine.restart(0);
         }
         cooperative.gossip_among(&[ChargerId(0), ChargerId(1), ChargerId(2), OBSERVER]);

@@ -48,7 +48,7 @@ impl Setup {
     }
 
     pub(super) fn build_policy(&self, charger: ChargerId) -> QuorumPolicy {
-        self.quorum_sets.build_policy(charger).with_fast_path(self.voting_rules.has_fast_path())
+        self.quorum_sets.build_policy(charger).with_fast_path(self.voting_rules.get_fast_path())
     }
 
     pub(super) fn derive_founding_records(&self, scenario: &Scenario) -> anyhow::Result<FoundingRecords> {

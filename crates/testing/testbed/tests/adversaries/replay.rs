@@ -106,8 +106,10 @@ impl Replay {
     /// Two seeds of three also finalize on fast quorums, where their quorum sets allow that.
     pub fn select_voting_rules(&self) -> cowbridge_slices::VotingRules {
         use cowbridge_slices::VotingRules::{OnEchoes, OnSight, TwoExchanges};
-        match cowbridge_fba::check_one_exchange(&self.quorum_sets.default_sets) {
-            Ok(_) => [OnSight, OnEchoes, TwoExchanges][(self.seed % 3) as usize],
+        let sets = &self.quorum_sets.default_sets;
+        match cowbridge_fba::check_one_exchange(sets) {
+            Ok(_) => [OnSight, OnEchoes.find_echo_rule(sets).map_or(OnSight, |_| OnEchoes), TwoExchanges]
+                [(self.seed % 3) as usize],
             Err(_) => TwoExchanges,
         }
     }

@@ -12,7 +12,7 @@ mod properties;
 pub mod regions;
 mod trust;
 
-use cowbridge_fba::{Federation, NodeIndex, QuorumSet};
+use cowbridge_fba::{FastPath, Federation, NodeIndex, QuorumRule, QuorumSet};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -182,10 +182,13 @@ fn combine_claims(
 /// own.
 fn build_federations(rule: Rule, honest_sets: &[QuorumSet], node: usize, node_count: usize) -> Vec<Federation> {
     let own_set = &honest_sets[node];
-    let mut federation = Federation::new(Some(NodeIndex::from_index(node)), own_set.clone());
-    if rule == Rule::OneExchange {
-        federation.enable_one_exchange();
-    }
+    let fast_path = match rule {
+        Rule::OneExchange => FastPath::Always,
+        Rule::DefaultFastPath => FastPath::default(),
+        _ => FastPath::Never,
+    };
+    let quorum_rule = QuorumRule { quorum_set: own_set.clone().into(), fast_path };
+    let mut federation = quorum_rule.build_federation(Some(NodeIndex::from_index(node)));
     for (peer, quorum_set) in NodeIndex::enumerate(honest_sets) {
         federation.declare_quorum_set(peer, quorum_set);
     }

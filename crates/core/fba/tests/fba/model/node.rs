@@ -9,6 +9,8 @@ use super::head::{Head, HeadSet};
 pub enum Rule {
     TwoExchanges,
     OneExchange,
+    /// What an owner gets who does not set `one_exchange`.
+    DefaultFastPath,
     /// Finalizes on an ordinary quorum of votes, and keeps the blocking rule.
     FinalizeOnVotes,
     /// Takes a slice of the node that asks for a quorum.

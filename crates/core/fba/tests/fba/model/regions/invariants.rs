@@ -9,6 +9,7 @@ use super::{RegionModel, State, get_plan_id};
 use crate::model::Head;
 
 pub const AGREEMENT: &str = "honest nodes finalize no conflicting entries";
+pub const STRICT_AGREEMENT: &str = "the strict node finalizes nothing that conflicts with a final entry";
 pub const REPLACEMENT: &str = "the office replaces nothing that a final entry spent";
 pub const SINGLE_CREDIT: &str = "a final entry cites no transfer that conflicts with a final one";
 pub const CONVERGENCE: &str = "quiescent followers have equal final logs";
@@ -90,11 +91,16 @@ impl RegionModel {
     }
 }
 
-pub(super) fn list_invariants() -> [Property<RegionModel>; 12] {
+pub(super) fn list_invariants() -> [Property<RegionModel>; 13] {
     [
         Property::always(AGREEMENT, |_, state: &State| {
             (0..state.logs.len()).all(|log| {
                 list_final_heads(state, log).tuple_combinations().all(|(left, right)| !left.conflicts_with(right))
+            })
+        }),
+        Property::always(STRICT_AGREEMENT, |model: &RegionModel, state: &State| {
+            iproduct!(0..state.logs.len(), model.cooperative.strict_node).all(|(log, node)| {
+                !list_final_heads(state, log).any(|head| head.conflicts_with(state.logs[log][node].final_head))
             })
         }),
         Property::always(REPLACEMENT, |model: &RegionModel, state: &State| {

@@ -13,7 +13,7 @@ mod state;
 mod steps;
 
 use cowbridge_fba::{
-    EchoRule, NodeIndex, PlanFederation, PlanId, PlanSwitch, QuorumRule, QuorumSet, Succession, VotePhase,
+    EchoRule, FastPath, NodeIndex, PlanFederation, PlanId, PlanSwitch, QuorumRule, QuorumSet, Succession, VotePhase,
 };
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -24,10 +24,13 @@ pub use self::abandonment::{ABANDONED_LOG, AbandonmentSpec, SUCCESSOR_LOG};
 use self::invariants::list_invariants;
 pub use self::invariants::{
     AGREEMENT, CERTIFICATION, CERTIFIED_FINALITY, CONSENT, CONVERGENCE, ESCROW_LIMIT, MONOTONICITY, PROGRESS,
-    REPLACEMENT, SINGLE_BOOKING, SINGLE_CREDIT, SINGLE_REISSUE,
+    REPLACEMENT, SINGLE_BOOKING, SINGLE_CREDIT, SINGLE_REISSUE, STRICT_AGREEMENT,
 };
 pub use self::state::State;
 use super::Head;
+
+/// See [`Cooperative::strict_node`].
+const STRICT_REQUIREMENTS: [NodeIndex; 2] = [NodeIndex(0), NodeIndex(1)];
 
 /// The records that a node holds. Plans are numbered from 0, which is the founding one.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -136,6 +139,8 @@ pub enum Defect {
     BookingBeyondSeal,
     /// The office reissues by the terminal head although it has booked another branch.
     ReissueAfterOtherBranch,
+    /// The strict node finalizes nothing that a fast quorum may have contradicted.
+    RefusedBranch,
     /// These rules need one claim fewer in that phase.
     LoweredThreshold(&'static [Rule], VotePhase),
 }
@@ -186,6 +191,10 @@ pub struct Cooperative {
     pub pinned_node: Option<usize>,
     /// A node, and another that its owner requires in addition to every set.
     pub requirement: Option<(usize, NodeIndex)>,
+    /// A node whose owner requires nodes 0 and 1 in addition to every set.
+    pub strict_node: Option<usize>,
+    /// `None` is [`FastPath::Always`].
+    pub fast_path: Option<FastPath>,
     /// Honest validators whose owners chose sets that the Byzantine nodes satisfy. Each echoes the given head of every
     /// log, and accepts what the Byzantine nodes want.
     pub weak_nodes: Vec<(NodeIndex, Head)>,
@@ -278,6 +287,9 @@ impl Cooperative {
         let is_weak = self.weak_nodes.iter().any(|weak| weak.0 == node) && self.defect != Some(Defect::CountedWeakSet);
         match self.requirement {
             Some((owner, required)) if owner == node.to_index() => extend(2, required),
+            _ if self.strict_node == Some(node.to_index()) => {
+                QuorumSet { validators: STRICT_REQUIREMENTS.into(), ..extend(3, node) }
+            }
             _ if is_weak => extend(1, self.byzantine_nodes[0]),
             _ => planned_set.clone(),
         }
@@ -293,8 +305,8 @@ impl Cooperative {
             let create_rule =
                 || EchoRule::new(set.clone(), EchoRule::find_max_fault_count(set).unwrap()).unwrap().into();
             let own_set = own_node.map_or_else(|| set.clone(), |node| self.build_declared_set(node, set));
-            let mut federation =
-                QuorumRule::new(own_set).build_plan_federation(own_node, has_echo_rule.then(create_rule));
+            let rule = QuorumRule { quorum_set: own_set.into(), fast_path: self.fast_path.unwrap_or(FastPath::Always) };
+            let mut federation = rule.build_plan_federation(own_node, has_echo_rule.then(create_rule));
             let faulty_nodes = self.byzantine_nodes.iter().chain(&self.compromised_nodes).copied();
             for peer in NodeIndex::range(0..self.honest_count as u32)
                 .chain(faulty_nodes)

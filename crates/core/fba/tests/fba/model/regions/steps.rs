@@ -4,7 +4,7 @@ use cowbridge_fba::{NodeIndex, PlanId, Terms, VotePhase};
 use itertools::iproduct;
 
 use super::state::Position;
-use super::{ABANDONED_LOG, Defect, RegionModel, Rule, State, get_plan_id};
+use super::{ABANDONED_LOG, Defect, RegionModel, Rule, STRICT_REQUIREMENTS, State, get_plan_id};
 use crate::model::Head;
 
 /// One node's step towards `head` of `log`.
@@ -156,6 +156,23 @@ impl RegionModel {
             && (log > 0 || !is_sealed || is_within_seal || self.has_defect(Defect::IgnoredSeal))
     }
 
+    /// Returns whether a fast quorum may have echoed against `step.head`, if every validator lies that the strict node
+    /// does not require. It knows all echoes of the others, so no rule can refuse less.
+    fn refuses_branch(&self, state: &State, Step { log, node, records_index, head, .. }: Step) -> bool {
+        let may_have_echoed_conflict = |validator: &&NodeIndex| {
+            !STRICT_REQUIREMENTS.contains(validator) || {
+                let Position { claims, released_claims, .. } = state.logs[log][validator.to_index()];
+                [claims, released_claims].iter().any(|claims| claims[VotePhase::Echoed as usize].conflicts_with(head))
+            }
+        };
+        self.has_defect(Defect::RefusedBranch)
+            && self.cooperative.strict_node == Some(node)
+            && self.successions[log][node][records_index].get_newest().federation.get_echo_rule().is_some_and(|rule| {
+                rule.get_planned_set().validators.iter().filter(may_have_echoed_conflict).count()
+                    >= rule.get_fast_threshold()
+            })
+    }
+
     /// Returns the node's position after `rule` has backed or finalized `step.head`, if it can.
     fn apply_rule(&self, state: &State, step: Step, rule: Rule) -> Option<Position> {
         let (mut position, head) = (state.logs[step.log][step.node], step.head);
@@ -163,7 +180,8 @@ impl RegionModel {
         let Rule::Back(phase) = rule else {
             let is_final = head.is_prefix_of(accepted)
                 && position.can_claim(VotePhase::Accepted)
-                && self.is_justified(state, step, rule);
+                && self.is_justified(state, step, rule)
+                && !self.refuses_branch(state, step);
             return is_final.then_some(Position { final_head: head, ..position });
         };
         let is_extended = |claim: Head| claim != head && claim.is_prefix_of(head);
