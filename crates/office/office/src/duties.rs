@@ -130,7 +130,7 @@ impl Office {
                 DutyOutcome::KeyChange { has_changed: LedgerKeyChanger::new(self).sign_batched_change(time)? }
             }
             LedgerDuty::Releases => {
-                ReleasePublisher::new(self).withdraw_unneeded_files(time).map(|()| DutyOutcome::Releases)?
+                ReleasePublisher::new(self).withdraw_expired_files(time).map(|()| DutyOutcome::Releases)?
             }
             LedgerDuty::Validators => {
                 LogStarter::new(self).start_logs(time)?;

@@ -1,4 +1,4 @@
-//! Publishes release files for phones to carry, and withdraws them once no charger needs them.
+//! Publishes release files for phones to carry, and withdraws them at the publication's end.
 
 use cowbridge_protocol::{ChargerId, Hash, PieceTree, PublicRecord, Publication, PublishedFile, SoftwareVersion};
 
@@ -62,9 +62,9 @@ impl<'a> ReleasePublisher<'a> {
         self.office.list_active_chargers().filter(is_outdated).collect()
     }
 
-    pub(crate) fn withdraw_unneeded_files(&mut self, time: i64) -> Result<(), OfficeError> {
-        let publication = self.get_publication();
-        let is_needed = time < publication.end_time && !self.list_outdated_chargers().is_empty();
-        if is_needed || publication.files.is_empty() { Ok(()) } else { self.publish_files(&[], time, time) }
+    /// The chargers' reports end no publication: a charger that has lost its build may be unable to write a report.
+    pub(crate) fn withdraw_expired_files(&mut self, time: i64) -> Result<(), OfficeError> {
+        let Publication { end_time, files } = self.get_publication();
+        if time < end_time || files.is_empty() { Ok(()) } else { self.publish_files(&[], time, time) }
     }
 }

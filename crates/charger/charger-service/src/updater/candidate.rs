@@ -30,6 +30,10 @@ pub(super) fn run_trial(
     let link = TrialLink::new(io::stdin().as_fd().try_clone_to_owned()?.into());
     let config = ChargerConfig { release: fallback, trial_link: Some(link.clone()), ..config.clone() };
     let mut charger = allocate_for_other_threads(|| config.open_charger())?;
+    if has_passed_before && is_fallback_outdated(&charger) {
+        drop(charger);
+        return confirm_earlier_pass(&link);
+    }
     let own_files = list_own_files(&config, &mut charger)?;
     // A build that was installed before needs no publication, but yields to another file of its version.
     let is_published = move |files: &[PublishedFile]| match own_files.is_empty() {
@@ -37,6 +41,21 @@ pub(super) fn run_trial(
         false => own_files.iter().any(|file| files.contains(file)),
     };
     ChargerService::run(&config, charger, move |service| send_heartbeats(&service, &link, is_published))
+}
+
+/// Returns whether the office has activated a format that the fallback lacks. Phones may then refuse what a trial offers.
+fn is_fallback_outdated(charger: &Charger) -> bool {
+    let directory = charger.get_node().get_replica().get_directory();
+    !directory.can_write_format(directory.get_active_format())
+}
+
+/// Reports the service of this build's earlier trial, and writes nothing. A second trial could not pass: the stores hold
+/// operations that the fallback cannot read, and it refuses every write that contains them.
+fn confirm_earlier_pass(link: &TrialLink) -> Result<Infallible, RuntimeError> {
+    while !link.send_request(&Request::Heartbeat(ServiceCounts::PASSING), &[])?.has_passed {
+        thread::sleep(HEARTBEAT_INTERVAL);
+    }
+    process::exit(0)
 }
 
 /// Lists the published files that yield this build. The supervisor of release 0.3.0 does not say which it has unpacked.
@@ -69,10 +88,13 @@ fn send_heartbeats(
         service.wait_for_step();
         has_been_selling |= service.can_sell();
         let (contact_count, complete_contact_count) = service.count_contacts();
+        let (sale_count, is_sale_waived) = service
+            .access_charger(|charger| (charger.get_sale_count(), has_been_selling && is_fallback_outdated(charger)));
+        let judged_sale_count = sale_count.max(is_sale_waived.into());
         let counts = service.access_charger(|charger| ServiceCounts {
             contact_count,
-            complete_contact_count: if charger.get_sale_count() > 0 { complete_contact_count } else { 0 },
-            sale_count: charger.get_sale_count(),
+            complete_contact_count: if judged_sale_count > 0 { complete_contact_count } else { 0 },
+            sale_count: judged_sale_count,
             has_been_selling,
             is_withdrawn: !is_published(&list_published_files(charger, version)),
             is_idle: can_restart(charger, wait_start.elapsed()),
@@ -80,7 +102,7 @@ fn send_heartbeats(
         let has_passed = link.send_request(&Request::Heartbeat(counts), &[])?.has_passed;
         let state = match has_passed {
             true => "passed its trial, and restarts once the charger is idle".into(),
-            false => format!("on trial, with {} sales in {contact_count} contacts", counts.sale_count),
+            false => format!("on trial, with {sale_count} sales in {contact_count} contacts"),
         };
         service.set_update_status(Some(UpdateStatus { version: version.to_string(), state }));
         if has_passed {

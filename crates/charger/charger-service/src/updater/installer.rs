@@ -144,8 +144,8 @@ impl Installer {
         }
     }
 
-    /// Like [`Self::install_release`], for a build that has passed its trial and no longer runs. The office withdraws the
-    /// files once every charger has reported the release, so the slot is the only source.
+    /// Like [`Self::install_release`], for a build that has passed its trial and no longer runs. Once its publication
+    /// has ended, the slot is the only source.
     fn reinstall_build(&mut self, id: &BuildId, installation: &mut Option<Installation>) -> anyhow::Result<String> {
         if !self.service.access_charger(|charger| list_published_files(charger, id.version)).is_empty() {
             return Ok("was installed before, and waits for a published file that applies to this build".into());

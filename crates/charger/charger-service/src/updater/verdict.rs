@@ -25,6 +25,18 @@ pub(crate) struct ServiceCounts {
     pub is_idle: bool,
 }
 
+impl ServiceCounts {
+    /// The least service with which a trial passes.
+    pub const PASSING: Self = Self {
+        contact_count: 1,
+        complete_contact_count: 1,
+        sale_count: 1,
+        has_been_selling: true,
+        is_withdrawn: false,
+        is_idle: true,
+    };
+}
+
 pub(super) struct TrialRules {
     pub min_duration: Duration,
 }

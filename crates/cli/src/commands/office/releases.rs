@@ -21,7 +21,7 @@ pub enum Command {
         /// The release keys that the chargers have
         #[arg(long, value_name = "FILE", default_value = DEFAULT_KEYS_PATH)]
         keys: PathBuf,
-        /// The files are withdrawn after this many days, or once every charger runs the release
+        /// The files are withdrawn after this many days
         #[arg(long, value_name = "N", default_value_t = 60)]
         days: u32,
     },

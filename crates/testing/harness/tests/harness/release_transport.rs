@@ -248,7 +248,7 @@ fn phone_drops_an_expired_release_without_a_withdrawal() {
 }
 
 #[test]
-fn office_withdraws_a_release_that_has_expired_or_that_every_charger_runs() {
+fn office_withdraws_a_release_only_at_its_end_whatever_the_chargers_have_reported() {
     let is_published_after_duty = |cooperative: &mut Cooperative| {
         cooperative.send_courier_to_office();
         cooperative.office.run_duty(LedgerDuty::Releases, cooperative.time).unwrap();
@@ -262,9 +262,10 @@ fn office_withdraws_a_release_that_has_expired_or_that_every_charger_runs() {
         cooperative.buy_energy(DRIVER, charger, 1_000).unwrap();
         cooperative.converge();
     }
-    assert!(!is_published_after_duty(&mut cooperative));
-    cooperative.publish_releases(&[create_release(1, 100)]);
+    assert_eq!(ReleasePublisher::new(&mut cooperative.office).list_outdated_chargers(), []);
     assert!(is_published_after_duty(&mut cooperative));
+    cooperative.publish_releases(&[ReleaseContents { version, ..create_release(1, 100) }]);
+    assert!(is_published_after_duty(&mut cooperative), "a repeated publication");
     cooperative.time += PUBLICATION_DURATION_S;
     assert!(!is_published_after_duty(&mut cooperative));
 }
