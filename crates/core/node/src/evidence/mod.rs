@@ -197,6 +197,18 @@ impl EvidenceStore {
         }
     }
 
+    /// Returns the length of log `id` with which a charger can check the accusation of one of its entries.
+    pub fn find_accused_length(&self, id: ChargerId, replica: &Replica) -> Option<u32> {
+        let sequence = match &**self.convictions.get(&id)? {
+            Evidence::Accusation(Accusation::InvalidEntry { sequence, .. }) => *sequence,
+            Evidence::Accusation(Accusation::FalseReceipt { nonce, sealed_receipt }) => {
+                Accusation::unseal_receipt(nonce, sealed_receipt, replica.get_ledger_keys()).ok()?.terms.sequence
+            }
+            Evidence::Accusation(Accusation::DoubleVote { .. }) | Evidence::Proof(_) => return None,
+        };
+        Some(sequence.saturating_add(1))
+    }
+
     /// See [`Node::is_active`](crate::Node::is_active).
     pub fn is_active(&self, charger: ChargerId, replica: &Replica) -> bool {
         let is_stopped = replica.list_logs().get(charger.to_index()).is_some_and(|log| log.get_ballot().is_stopped());

@@ -14,6 +14,23 @@ use super::GossipView;
 /// Two months of an average log, in about 40 kB.
 const MAX_PREFIX_ENTRY_COUNT: u32 = 4_096;
 
+/// The evidence that a phone has lacked in this contact.
+#[derive(Default)]
+pub(crate) struct MissingEvidence {
+    pub unsent: Vec<(ChargerId, Arc<Evidence>)>,
+    /// The chargers that the sent and the unsent evidence convicts.
+    accused: Vec<ChargerId>,
+}
+
+impl Extend<(ChargerId, Arc<Evidence>)> for MissingEvidence {
+    fn extend<Items: IntoIterator<Item = (ChargerId, Arc<Evidence>)>>(&mut self, items: Items) {
+        for (accused, evidence) in items {
+            self.accused.push(accused);
+            self.unsent.push((accused, evidence));
+        }
+    }
+}
+
 impl GossipView<'_> {
     /// Lists the evidence that a phone with the sorted `positions` lacks, smallest first.
     pub fn list_missing_evidence(
@@ -47,25 +64,40 @@ impl GossipView<'_> {
         missing.into_iter().map(|(_, id, evidence)| (id, evidence)).collect()
     }
 
-    /// Sends the entries of recently accused logs that the phone lacks, newest first, and moves its tips in `phone`.
-    pub(super) fn send_accused_prefixes(&self, sender: &mut Sender, phone: &mut Summary, salt: &Salt, time: i64) {
-        for (&id, evidence) in self.evidence.get_convictions() {
-            if AccusationClass::from_evidence(evidence) == Some(AccusationClass::Entry)
-                && self.evidence.is_recently_accused(id, time)
-                && let Some(position) = phone.logs.get_mut(id.to_index())
-            {
-                self.send_prefix(sender, id, position, salt);
+    /// Sends the entries before recently accused ones that the phone lacks, newest first, and moves its tips in `phone`.
+    pub(super) fn send_accused_prefixes(
+        &self,
+        sender: &mut Sender,
+        phone: &mut Summary,
+        evidence: &MissingEvidence,
+        salt: &Salt,
+        time: i64,
+    ) {
+        for &id in self.evidence.get_convictions().keys().filter(|&&id| self.evidence.is_recently_accused(id, time)) {
+            let (Some(accused_length), Some(position)) =
+                (self.evidence.find_accused_length(id, self.replica), phone.logs.get_mut(id.to_index()))
+            else {
+                continue;
+            };
+            // The entries after the accused one are of no use to the check, and a flood of them would displace it.
+            let log = self.replica.get_log(id);
+            let end = accused_length.max(log.get_claimed_accepted()).max(log.get_finalized()).min(log.get_held());
+            if position.start <= end {
+                self.send_prefix(sender, id, end, position, salt);
+            } else if evidence.accused.contains(&id) {
+                // `position` says nothing about the entries before a gap, so they travel once, with the accusation.
+                self.send_suffix(sender, id, end.saturating_sub(MAX_PREFIX_ENTRY_COUNT)..end);
             }
         }
     }
 
-    fn send_prefix(&self, sender: &mut Sender, id: ChargerId, position: &mut LogPosition, salt: &Salt) {
+    fn send_prefix(&self, sender: &mut Sender, id: ChargerId, end: u32, position: &mut LogPosition, salt: &Salt) {
         let chain = self.replica.get_log(id).get_chain();
         let compute_fingerprint = |length| chain.get_hash(length).map(|hash| salt.compute_fingerprint(hash));
-        let (end, is_empty) = (self.evidence.find_useful_length(id, self.replica), position.start == position.end);
-        // A fork yields a proof, which needs no prefix. And `position` says nothing about the entries before a gap.
-        let is_forked = !is_empty && compute_fingerprint(position.end).is_some_and(|own| own != position.fingerprint);
-        if is_forked || position.start > end {
+        // A fork yields a proof, which needs no prefix.
+        if position.start != position.end
+            && compute_fingerprint(position.end).is_some_and(|own| own != position.fingerprint)
+        {
             return;
         }
         let floor = end.saturating_sub(MAX_PREFIX_ENTRY_COUNT);
@@ -76,7 +108,8 @@ impl GossipView<'_> {
         }
         if newer_start < end {
             let start = if newer_start == position.end { position.start } else { newer_start };
-            *position = LogPosition { start, end, fingerprint: compute_fingerprint(end).unwrap_or(0), ..*position };
+            let fingerprint = self.replica.get_hash(id, end).map_or(0, |hash| salt.compute_fingerprint(&hash));
+            *position = LogPosition { start, end, fingerprint, ..*position };
         }
     }
 

@@ -1,19 +1,17 @@
 //! Sends a phone its download. [`super::download_plan`] chooses the entries.
 
-use std::sync::Arc;
-
 use cowbridge_ledger::ChainAccess;
-use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DecodeError, Evidence};
+use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, DecodeError};
 use cowbridge_sync::policy::{DownloadPolicy, LIMITS, SIZES, Share};
 use cowbridge_sync::{
     CheckpointQueue, KeyPageOrder, LogPosition, Message, Piece, RecordRequest, RecordSet, RequestedHead, Salt, Sender,
     StatementPosition, StatementQueue, Summary, trace_branch,
 };
 
-use super::GossipView;
 use super::download_plan::{
     Inventory, LogOffer, ValleyOffer, plan_download, plan_idle_entries, plan_requested_entries,
 };
+use super::{GossipView, MissingEvidence};
 use crate::ValleyState;
 
 /// A factor of its rank in a short download.
@@ -56,13 +54,13 @@ fn list_offered_logs(phone: &Summary, log_count: u32) -> Vec<ChargerId> {
 }
 
 impl GossipView<'_> {
-    /// `evidence` is what the phone still lacks of it. Returns the next `Gossip::own_cursor`.
+    /// Returns the next `Gossip::own_cursor`.
     pub fn send_download(
         &self,
         mut sender: Sender,
         phone: &mut Summary,
         requested: RequestedRecords,
-        mut evidence: Vec<(ChargerId, Arc<Evidence>)>,
+        mut evidence: MissingEvidence,
         salt: &Salt,
         time: i64,
     ) -> Option<u32> {
@@ -73,7 +71,7 @@ impl GossipView<'_> {
         if sender.count_remaining_bytes() < policy.untaken_entries_threshold.scale_bytes(window_bytes) {
             sender.send_message(&Message::Segments(self.gossip.encode_untaken_entries(self.replica)));
         }
-        sender.send_evidence(&mut evidence, LIMITS.evidence.scale_bytes(window_bytes));
+        sender.send_evidence(&mut evidence.unsent, LIMITS.evidence.scale_bytes(window_bytes));
         if !phone.keys.is_empty() {
             let order =
                 KeyPageOrder { directory: self.replica.get_directory(), charger: self.replica.get_voter(), salt };
@@ -81,7 +79,7 @@ impl GossipView<'_> {
             self.gossip.key_pages.send_pages(&mut sender, order, budget_bytes, |id, it| phone.requests_key(id, it));
         }
         sender.limit_bytes(sender.allot_bytes(policy.accused_prefixes), |sender| {
-            self.send_accused_prefixes(sender, phone, salt, time)
+            self.send_accused_prefixes(sender, phone, &evidence, salt, time)
         });
         let mut records = PhoneRecords { known: phone.records.clone(), needed: phone.needed_records.clone() };
         let (urgent, budget_bytes) = (self.replica.list_urgent_records(), sender.allot_bytes(policy.urgent_records));
@@ -148,7 +146,7 @@ impl GossipView<'_> {
             let max_bytes = sender.allot_bytes(policy.requested_log);
             self.send_entries(&mut sender, piece, max_bytes);
         }
-        sender.send_evidence(&mut evidence, usize::MAX);
+        sender.send_evidence(&mut evidence.unsent, usize::MAX);
         statements.send_rest(&mut sender);
         self.send_remaining_records(&mut sender, phone, records, requested.optional);
         for piece in plan_idle_entries(&inventory, phone, &groups) {

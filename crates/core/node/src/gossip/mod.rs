@@ -19,6 +19,7 @@ use cowbridge_storage::StorageError;
 use cowbridge_sync::policy::SIZES;
 use cowbridge_sync::{CheckpointCache, MissingDataReport, Salt, Summary};
 
+pub(crate) use self::accused_prefixes::MissingEvidence;
 use self::arrivals::Arrivals;
 use self::contact_rate::ContactRate;
 pub(crate) use self::download::RequestedRecords;

@@ -1,7 +1,5 @@
 //! The answering end of a contact.
 
-use std::sync::Arc;
-
 use cowbridge_protocol::{Accusation, ChargerId, Evidence, StatementBatch};
 use cowbridge_sync::policy::LIMITS;
 use cowbridge_sync::{
@@ -12,7 +10,7 @@ use cowbridge_sync::{
 
 use super::{Durable, Node, Outbox};
 use crate::evidence::EvidenceChecker;
-use crate::gossip::{RequestedRecords, ScopeSelector};
+use crate::gossip::{MissingEvidence, RequestedRecords, ScopeSelector};
 
 const MAX_ACCUSATION_COUNT: usize = 64;
 
@@ -44,8 +42,7 @@ pub struct Contact {
     link: Link,
     phase: Phase,
     salt: Salt,
-    /// The evidence that the phone lacks, and that has not been sent yet.
-    unsent_evidence: Vec<(ChargerId, Arc<Evidence>)>,
+    missing_evidence: MissingEvidence,
     /// The chargers that were convicted here or accused by the phone when the gossip began.
     known_convictions: Vec<ChargerId>,
     /// Checked after the entries that come with them.
@@ -77,7 +74,7 @@ impl Contact {
             )?,
             phase: Phase::Handshake,
             salt: Salt(node.identity.secret_key.derive("contact salt", &(time, node.gossip.get_contact_count()))),
-            unsent_evidence: Vec::new(),
+            missing_evidence: MissingEvidence::default(),
             known_convictions: Vec::new(),
             accusations: Vec::new(),
             phone_keys: Vec::new(),
@@ -157,14 +154,14 @@ impl Contact {
             }
             (Phase::Download(summary), _) => {
                 let new_evidence = node.get_evidence().iter().filter(|(id, _)| !self.known_convictions.contains(id));
-                self.unsent_evidence.extend(new_evidence.map(|(&id, evidence)| (id, evidence.clone())));
+                self.missing_evidence.extend(new_evidence.map(|(&id, evidence)| (id, evidence.clone())));
                 // Room for `End`.
                 let sender = Sender::new(&mut self.link, 4);
                 node.gossip.own_cursor = node.get_gossip_view().send_download(
                     sender,
                     summary,
                     std::mem::take(&mut self.requested_records),
-                    std::mem::take(&mut self.unsent_evidence),
+                    std::mem::take(&mut self.missing_evidence),
                     &self.salt,
                     time,
                 );
@@ -259,11 +256,11 @@ impl Contact {
             (Phase::Sale, Message::DigestRequest) if !self.has_digest_request => self.has_digest_request = true,
             (Phase::Sale, Message::Begin { mut accused, receipts }) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {
                 accused.sort_unstable();
-                self.unsent_evidence = node.get_gossip_view().list_missing_evidence(&accused, &self.salt, time);
+                self.missing_evidence.extend(node.get_gossip_view().list_missing_evidence(&accused, &self.salt, time));
                 let statuses = EvidenceChecker::new(&node.replica).list_receipt_statuses(&receipts);
                 self.link.send(&Message::ReceiptStatuses(statuses))?;
                 let budget_bytes = LIMITS.evidence.scale_bytes(self.link.get_window_bytes());
-                Sender::new(&mut self.link, 0).send_evidence(&mut self.unsent_evidence, budget_bytes);
+                Sender::new(&mut self.link, 0).send_evidence(&mut self.missing_evidence.unsent, budget_bytes);
                 let keys = node.summarize_keys();
                 if !keys.is_empty() {
                     self.link.send(&KeyPosition::encode_positions(keys, &self.link))?;

@@ -154,6 +154,42 @@ fn prefix_travels_with_an_accusation_for_thirty_days() {
     assert_eq!(carry_updates(&mut cooperative, [0, 2]), (ORDINARY_SHARE_LENGTH, false));
 }
 
+/// Charger 0 holds a flood after the accused entry, and cannot tell from its own check where the valid entries end.
+fn create_accused_flood(is_receipt: bool) -> (Cooperative, Branch) {
+    let (mut cooperative, mut branch) = (Cooperative::new(&FOUNDING), build_pending_log());
+    branch.append_filler(300, 0);
+    branch.append_payment(DriverId(2), 1_000, DriverId(if is_receipt { 2 } else { 1 }));
+    let (sequence, entry_hash) = (branch.get_length() - 1, branch.get_claim(branch.get_length()).hash);
+    let terms =
+        ReceiptTerms { charger: ACCUSED, sequence, entry_hash, driver: DriverId(2), paid_wh: 1, advanced_wh: 0 };
+    let receipt = Receipt::sign(FOUNDING.get_network(), &derive_key("charger", ACCUSED.0), terms);
+    let accusation = match is_receipt {
+        true => Accusation::seal_receipt(&receipt, &FOUNDING.office_identity.ledger_key),
+        false => accuse_last_entry(&branch),
+    };
+    (0..3_000).for_each(|_| branch.append_bytes(&[0xff; 100], &[]));
+    let node = deliver_log(&mut cooperative, &branch);
+    node.receive_accusation(&accusation, &mut 1).unwrap();
+    assert!(node.get_evidence().contains_key(&ACCUSED));
+    (cooperative, branch)
+}
+
+#[test]
+fn flood_after_the_accused_entry_does_not_displace_its_prefix() {
+    for is_receipt in [false, true] {
+        let (mut cooperative, _) = create_accused_flood(is_receipt);
+        assert!(carry_updates(&mut cooperative, [0, 1]).1, "is_receipt={is_receipt}");
+    }
+}
+
+#[test]
+fn phone_that_holds_only_the_end_of_a_flood_gets_the_prefix_with_the_accusation() {
+    let (mut cooperative, branch) = create_accused_flood(false);
+    cooperative.machines[2].charger.get_node_mut().receive_segments(&branch.encode()).unwrap();
+    [2, 0, 1].into_iter().for_each(|charger| run_short_contact(&mut cooperative, charger));
+    assert!(cooperative.machines[1].get_node().get_evidence().contains_key(&ACCUSED));
+}
+
 #[test]
 fn false_accusation_causes_no_download_of_its_prefix() {
     let (mut unaccused, mut branch) = (Cooperative::new(&FOUNDING), Branch::new(&FOUNDING, ACCUSED));
