@@ -7,7 +7,7 @@ use std::sync::Arc;
 use cowbridge_fba::{Federation, QuorumPolicy, Succession};
 use cowbridge_protocol::{ChargerId, Statement, ValleyIndex, Valleys, VotePhase};
 
-use super::member::PhaseClaim;
+use super::member::{Member, PhaseClaim};
 use super::members::Members;
 use super::validators::Validators;
 use super::verification::Ceilings;
@@ -193,6 +193,14 @@ impl Committee {
     /// Lists the members but this node, each with its latest statement that covers the valley.
     pub fn list_members(&self) -> impl Iterator<Item = (ChargerId, Option<&Arc<Statement>>)> {
         self.members.list_members().map(|(id, member)| (id, member.get_latest()))
+    }
+
+    pub(super) fn select_members(&self, is_selected: impl Fn(&Member) -> bool) -> impl Iterator<Item = ChargerId> {
+        self.members.list_members().filter(move |(_, member)| is_selected(member)).map(|(id, _)| id)
+    }
+
+    pub(super) fn find_member_mut(&mut self, id: ChargerId) -> Option<&mut Member> {
+        self.members.find_member_mut(id)
     }
 
     pub fn list_latest(&self) -> impl Iterator<Item = &Arc<Statement>> {

@@ -8,6 +8,7 @@ use cowbridge_protocol::{ChargerId, Proof, Scope, Statement, ValleyIndex, VotePh
 use cowbridge_sync::{Insertion, Salt, StatementCache, StatementPosition};
 
 use super::committee::Committee;
+use super::member::Member;
 use crate::{Replica, ValleyState};
 
 pub(crate) struct Committees {
@@ -110,6 +111,10 @@ impl Committees {
     /// Returns `None` for a log whose enrolment has not arrived.
     pub fn find_committee(&self, log: ChargerId, replica: &Replica) -> Option<&Committee> {
         self.committees.get(usize::from(replica.get_directory().get_valleys().find_valley(log)?))
+    }
+
+    pub fn find_member_mut(&mut self, valley: ValleyIndex, id: ChargerId) -> Option<&mut Member> {
+        self.committees[usize::from(valley)].find_member_mut(id)
     }
 
     /// Counts a member's claim on another branch for the prefix that it shares with the followed one.

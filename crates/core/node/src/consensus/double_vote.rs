@@ -7,9 +7,11 @@ use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
     Attestation, ChargerId, Claim, Evidence, MAX_PROOF_BYTES, Path, Proof, Segment, Statement, VerifyError, VotePhase,
 };
+use cowbridge_sync::trace_branch;
 
 use super::ConsensusContext;
 use super::fork::{Branch, ForeignClaim, Fork, Trace, splice_branch};
+use super::member::PhaseClaim;
 use crate::Replica;
 
 /// A statement, and the phase and the branch of its claim. An accept stands for the echo that it implies.
@@ -66,6 +68,52 @@ impl ConsensusContext<'_> {
         conflicts.into_iter().for_each(|conflict| _ = self.convict_signer(conflict));
     }
 
+    /// Hands the claims that have left the final prefix to their members, while `fork` still holds their blocks.
+    pub(super) fn keep_dead_claims(
+        &mut self,
+        log: ChargerId,
+        fork: &mut Fork,
+        claims: &[ForeignClaim],
+        traces: &BTreeMap<Claim, Trace>,
+    ) {
+        let is_dead = |claim: &Claim| matches!(traces[claim], Trace::Dead);
+        let witnessed = fork.witnesses.extract_if(.., |_, (claim, _)| is_dead(claim));
+        let witnessed = witnessed.map(|((_, phase), (claim, statement))| (phase, claim, statement));
+        let latest = claims.iter().filter(|it| is_dead(&it.claim)).map(|it| (it.phase, it.claim, it.statement.clone()));
+        for (phase, claim, statement) in witnessed.chain(latest) {
+            self.keep_dead_claim(PhaseClaim { log, phase, claim }, &statement, &fork.segments);
+        }
+    }
+
+    /// Convicts the signer of both `statements` if their claims on `log` conflict in `phase`, or starts to fetch the
+    /// entries between them, unless `blocks` has those. Returns `None` if a digest cannot be opened.
+    pub(super) fn compare_claims(
+        &mut self,
+        log: ChargerId,
+        phase: VotePhase,
+        mut statements: [(&Arc<Statement>, VotePhase); 2],
+        blocks: &[Segment],
+    ) -> Option<()> {
+        let describe_claim = |(statement, phase): (&Arc<Statement>, VotePhase)| {
+            let explicit = statement.find_explicit_claim(log).and_then(|it| it.claims[phase as usize]);
+            (statement.get_length(log, phase), explicit.filter(|claim| !self.replica.holds_claim(log, claim)))
+        };
+        // At equal lengths, the followed claim is the longer one.
+        statements.sort_by_key(|&it| (describe_claim(it).0, describe_claim(it).1.is_none()));
+        let [(start, _), (end, foreign_claim)] = statements.map(describe_claim);
+        let [shorter, longer] = statements.map(|(statement, it)| self.attest_in_phase(statement, log, it, phase));
+        let (path, blocks) = match foreign_claim {
+            None => (build_followed_path(self.replica, log, start..end), Vec::new()),
+            Some(claim) => {
+                let (blocks, _) = trace_branch(blocks.iter(), claim, |claim| claim.length <= start);
+                let path = (start == end).then(|| Path { start_hash: claim.hash, operations: Vec::new() });
+                (path, blocks.into_iter().rev().cloned().collect())
+            }
+        };
+        _ = self.convict_signer(Conflict { attestations: [shorter?, longer?], path, blocks });
+        Some(())
+    }
+
     /// Prefers a proof, which anyone can check, to an accusation.
     fn convict_signer(&mut self, Conflict { attestations, path, blocks }: Conflict) -> Result<(), VerifyError> {
         let [shorter, longer] = attestations.clone();
@@ -84,17 +132,28 @@ impl ConsensusContext<'_> {
         if self.evidence.is_convicted(statement.signer) || shorter.count_common_entries(longer) == shorter.length {
             return None;
         }
-        let attest = |(statement, witness_phase, _): Witness| match self.attest_claim(statement, id, witness_phase)? {
-            Attestation::Statement { statement, log, opening, .. } if witness_phase != phase => {
-                Some(Box::new(Attestation::ImpliedEcho { statement, log, opening }))
-            }
-            attestation => Some(Box::new(attestation)),
-        };
+        let attest = |(statement, witness_phase, _): Witness| self.attest_in_phase(statement, id, witness_phase, phase);
         Some(Conflict {
             attestations: [attest(witnesses[0])?, attest(witnesses[1])?],
             path: build_path(self.replica, id, longer, shorter.length),
             blocks: longer.segments.clone(),
         })
+    }
+
+    /// Attests the claim of `witness_phase` as one of `phase`. If they differ, it is an accept that implies an echo.
+    fn attest_in_phase(
+        &self,
+        statement: &Statement,
+        log: ChargerId,
+        witness_phase: VotePhase,
+        phase: VotePhase,
+    ) -> Option<Box<Attestation>> {
+        Some(Box::new(match self.attest_claim(statement, log, witness_phase)? {
+            Attestation::Statement { statement, log, opening, .. } if witness_phase != phase => {
+                Attestation::ImpliedEcho { statement, log, opening }
+            }
+            attestation => attestation,
+        }))
     }
 
     /// A claim that is not explicit must lie on the followed branch.

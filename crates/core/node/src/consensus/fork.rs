@@ -129,6 +129,7 @@ impl ConsensusContext<'_> {
                 self.consensus.forks.insert(id, fork);
             }
         }
+        self.compare_dead_claims(valley);
     }
 
     /// Lists the certified and the binding heads that the followed branch of log `id` lacks. The node fetches them even
@@ -146,6 +147,7 @@ impl ConsensusContext<'_> {
         for claim in claims.iter().map(|foreign| foreign.claim).chain(witnessed_claims).chain(required_heads.clone()) {
             traces.entry(claim).or_insert_with(|| trace_claim(self.replica, id, fork, claim, &mut used_heads));
         }
+        self.keep_dead_claims(id, fork, &claims, &traces);
         let own_branches = self.trace_detached_claims(id, fork, &mut used_heads);
         fork.segments.retain(|segment| used_heads.contains(&segment.get_head().value.hash));
         fork.requested.clear();

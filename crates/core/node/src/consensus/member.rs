@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use cowbridge_protocol::{ChargerId, Claim, Section, Statement, ValleyIndex, Valleys, VotePhase, prefetch_slice};
 
+use super::dead_claims::DeadClaims;
 use super::verification::{DigestCheck, Verification};
 use super::witnesses::Witnesses;
 
@@ -18,7 +19,7 @@ const REDUCED_PENDING_COUNT: usize = 2;
 const LARGE_STATEMENT_BYTES: usize = 32 * 1_024;
 
 /// A claim on a log that is listed singly.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) struct PhaseClaim {
     pub log: ChargerId,
     pub phase: VotePhase,
@@ -76,6 +77,7 @@ pub(super) struct Member {
     /// Newest first.
     pending: Vec<Pending>,
     pub witnesses: Witnesses,
+    pub dead_claims: DeadClaims,
 }
 
 impl Member {
@@ -89,9 +91,9 @@ impl Member {
         latest.flat_map(|(statement, sections)| sections.clone().map(|index| statement.get_section(index.into())))
     }
 
-    /// Returns whether [`Self::verify_explicit_claims`] has anything to count or to drop.
+    /// Returns whether [`Self::verify_explicit_claims`] has anything to count.
     pub fn has_pending(&self) -> bool {
-        !self.pending.is_empty() || self.witnesses.has_explicit_claims()
+        !self.pending.is_empty()
     }
 
     pub fn prefetch_pending(&self) {
@@ -177,7 +179,7 @@ impl Member {
     }
 
     /// Counts the explicit claims that lie on followed branches, and drops statements with nothing left to verify. Returns
-    /// whether the backing grew or a claim is on no followed branch.
+    /// whether the backing grew, or a claim is on no followed branch or may contradict such a claim.
     pub fn verify_explicit_claims(&mut self, member_index: usize, verification: &mut Verification) -> bool {
         let (replica, mut pending, mut needs_tally) =
             (verification.get_replica(), std::mem::take(&mut self.pending), false);
@@ -186,12 +188,21 @@ impl Member {
             let is_latest = self.get_latest().is_some_and(|latest| Arc::ptr_eq(latest, statement));
             explicit_claims.retain(|&explicit @ PhaseClaim { log: id, phase, claim }| {
                 let log = replica.get_log(id);
-                if claim.length <= log.get_entries().get_archived().final_length {
+                // A stopped log repeats its last claims, and each check of an archived one would read the disk.
+                if claim.length <= log.get_floor()
+                    && (self.dead_claims.renew_claim(explicit, statement)
+                        || self.witnesses.renew_explicit_claim(explicit, statement)
+                        || replica.get_hash(id, claim.length).is_none())
+                {
                     return false;
                 }
                 if !replica.holds_claim(id, &claim) {
                     needs_tally |= is_latest;
-                    return is_latest || (claim.length > log.get_held() && !log.get_ballot().is_stopped());
+                    let is_pending = is_latest || (claim.length > log.get_held() && !log.get_ballot().is_stopped());
+                    if !is_pending {
+                        self.dead_claims.keep_superseded_claim(explicit, statement);
+                    }
+                    return is_pending;
                 }
                 needs_tally |= verification.count_claim(phase, member_index, id, claim.length);
                 self.witnesses.keep_explicit_claim(explicit, statement, replica);
@@ -201,7 +212,6 @@ impl Member {
         pending.retain(|pending| pending.is_open != [false; _] || !pending.list_explicit_claims().is_empty());
         pending.shrink_to(REDUCED_PENDING_COUNT);
         self.pending = pending;
-        self.witnesses.drop_final_explicit_claims(replica);
-        needs_tally
+        needs_tally || self.get_latest().is_some_and(|latest| self.dead_claims.is_comparison_due(latest))
     }
 }

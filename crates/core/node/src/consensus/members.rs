@@ -62,6 +62,10 @@ impl Members {
         Some(&self.members[self.find_index(id)?].1)
     }
 
+    pub fn find_member_mut(&mut self, id: ChargerId) -> Option<&mut Member> {
+        self.find_index(id).map(|index| &mut self.members[index].1)
+    }
+
     pub fn list_members(&self) -> impl Iterator<Item = (ChargerId, &Member)> {
         self.members.iter().map(|(id, member)| (*id, member))
     }

@@ -5,6 +5,7 @@ mod awaited_votes;
 mod committee;
 mod committees;
 mod coverage;
+mod dead_claims;
 mod detached_claims;
 mod double_vote;
 mod fork;

@@ -127,17 +127,19 @@ impl<'a> Verification<'a> {
         }
         let implied_echoes = (phase == VotePhase::Accepted).then(|| self.collect_implied_echoes(section));
         // Only an accept that implies an echo stands for an earlier one, and only a verified one stands for an echo.
-        let accepts = phase
-            .is_releasable()
+        let accepts = (phase != VotePhase::Accepted)
             .then(|| collect_batches(section.list_digested(VotePhase::Accepted), valleys, self.valley));
         for (batch, lengths) in claims.iter().enumerate() {
             if self.verified.raise_lanes(phase, member, batch, lengths) {
-                let covered = match (&implied_echoes, &accepts) {
-                    (Some(implied_echoes), _) => implied_echoes[batch],
-                    (None, Some(accepts)) => combine_lanes(lengths, &accepts[batch], u32::max),
-                    (None, None) => *lengths,
+                let claimed = accepts.as_ref().map_or(*lengths, |it| combine_lanes(lengths, &it[batch], u32::max));
+                let covered = match &implied_echoes {
+                    Some(implied_echoes) => implied_echoes[batch],
+                    None if phase.is_releasable() => claimed,
+                    None => *lengths,
                 };
-                let floors = combine_lanes(&covered, &self.final_lengths[batch], u32::max);
+                // A final claim stays a witness only if the section drops it in every phase, which few honest ones do.
+                let floors =
+                    combine_lanes(&covered, &combine_lanes(&claimed, &self.final_lengths[batch], u32::min), u32::max);
                 visit(self, batch, keep_lengths_above(&self.verified.get_lanes(phase, member, batch), &floors));
             }
         }
@@ -163,8 +165,13 @@ impl<'a> Verification<'a> {
         let logs =
             logs.iter().zip(mask).filter(|&(&log, lane)| lane > 0 && statement.find_explicit_claim(log).is_none());
         logs.filter_map(move |(&log, _)| {
-            Some(PhaseClaim { log, phase, claim: self.replica.get_claim(log, statement.get_length(log, phase))? })
+            let length = Some(statement.get_length(log, phase)).filter(|&length| length > 0)?;
+            Some(PhaseClaim { log, phase, claim: self.replica.get_claim(log, length)? })
         })
+    }
+
+    pub fn find_batch(&self, log: ChargerId) -> Option<usize> {
+        Some(self.replica.get_directory().get_valleys().find_log_index(self.valley, log)? / LANE_COUNT)
     }
 
     /// Counts a claim that is known to lie on the followed branch of `log`. Returns whether the verified length grew.

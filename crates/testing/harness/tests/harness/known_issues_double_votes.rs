@@ -5,29 +5,8 @@ use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, derive_key};
 use cowbridge_protocol::{Accusation, ChargerId, SectionDraft, SegmentWriter, Statement, StatementDraft, VotePhase};
 
-use crate::double_votes::{FORKING_ORIGIN, FOUNDING, Fixture, attest_echo, create_branch, describe_log};
+use crate::double_votes::{FORKING_ORIGIN, FOUNDING, attest_echo, create_branch, describe_log};
 use crate::wide_quorum_sets::{CHARGER_COUNT, SILENT, count_members, create_cooperative, run_day};
-
-#[test]
-#[should_panic(expected = "a second echo convicts after the first has become final")]
-fn double_vote_convicts_after_the_first_claim_has_become_final() {
-    let [control, convictions] = [false, true].map(|is_final| {
-        let [first, second] = [0, 1].map(|variant| create_branch(FORKING_ORIGIN, variant, 0));
-        let describe_echo =
-            |branch: &Branch| describe_log(FORKING_ORIGIN, &[(VotePhase::Echoed, branch.get_claim(1))], true);
-        let mut fixture = Fixture::new(&[&first], 0);
-        fixture.deliver_claims(vec![describe_echo(&first)], &first);
-        if is_final {
-            fixture.cooperative.gossip_among(&[0, 1, 2].map(ChargerId));
-        }
-        let final_length = fixture.cooperative.machines[0].get_node().get_replica().get_final_length(FORKING_ORIGIN);
-        assert_eq!(final_length, u32::from(is_final));
-        fixture.deliver_claims(vec![describe_echo(&second)], &second);
-        fixture.list_convictions()
-    });
-    assert_eq!(control, [true; 3], "control");
-    assert_eq!(convictions, [true; 3], "a second echo convicts after the first has become final");
-}
 
 #[test]
 #[should_panic(expected = "an echo under a digest convicts a non-core member")]

@@ -42,6 +42,7 @@ mod known_issues_storage;
 mod known_issues_tampering;
 mod known_issues_vouchers;
 mod lagging_chargers;
+mod late_double_votes;
 mod ledger_keys;
 mod limits;
 mod liveness;

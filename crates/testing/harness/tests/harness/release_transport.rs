@@ -262,8 +262,8 @@ fn office_withdraws_a_release_only_at_its_end_whatever_the_chargers_have_reporte
         cooperative.buy_energy(DRIVER, charger, 1_000).unwrap();
         cooperative.converge();
     }
-    assert_eq!(ReleasePublisher::new(&mut cooperative.office).list_outdated_chargers(), []);
     assert!(is_published_after_duty(&mut cooperative));
+    assert_eq!(ReleasePublisher::new(&mut cooperative.office).list_outdated_chargers(), []);
     cooperative.publish_releases(&[ReleaseContents { version, ..create_release(1, 100) }]);
     assert!(is_published_after_duty(&mut cooperative), "a repeated publication");
     cooperative.time += PUBLICATION_DURATION_S;
