@@ -9,6 +9,11 @@ use crate::Salt;
 /// [`AccusationClass::Entry`].
 pub const MAX_ACCUSATION_BYTES_PER_CONTACT: usize = 40 * 1_024;
 
+/// Per contact and direction.
+pub const MAX_RELAYED_COMMITMENT_COUNT: usize = 8;
+/// The first wire version with [`Message::ReceiptCommitments`](crate::Message::ReceiptCommitments).
+pub(crate) const COMMITMENT_WIRE_VERSION: u32 = 5;
+
 /// Each class has its own budgets, so that large accusations displace no small one.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum AccusationClass {

@@ -54,7 +54,7 @@ pub use checkpoints::{
     CertifiedValleys, CheckpointCache, CheckpointId, CheckpointPosition, CheckpointQueue, CheckpointSubject,
     CheckpointUpdate, HeldCheckpoint, HeldTransfers, ReceivedCheckpoint, TransferUpdate, ValleyCheckpoints,
 };
-pub use evidence::{AccusationClass, EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT};
+pub use evidence::{AccusationClass, EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT, MAX_RELAYED_COMMITMENT_COUNT};
 pub use history::{
     MAX_MISSING_LOG_COUNT, MAX_MISSING_RUN_COUNT, MissingDataReport, RecordRanges, RecordRequest,
     compute_public_digest, list_public_numbers,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use cowbridge_protocol::{
-    ChargerId, DecodeError, Evidence, Hash, Receipt, Record, RecordRun, ReleasePiece, Signable, Signature, Signed,
-    SingleUsePayment, StatementDecoder, TransferOrder,
+    ChargerId, DecodeError, Evidence, Hash, Receipt, ReceiptCommitment, Record, RecordRun, ReleasePiece, Signable,
+    Signature, Signed, SingleUsePayment, StatementDecoder, TransferOrder,
 };
 use serde::{Deserialize, Serialize};
 
@@ -134,6 +134,8 @@ pub enum Message {
     MeterValues(Vec<crate::MeterValue>),
     /// From a charger, in place of longer `KeyPositions`: per key, the recipients that it offers and requests.
     SparseKeyPositions(Vec<(cowbridge_protocol::KeyId, crate::LogSet, crate::LogSet)>),
+    /// Receipts of others, whose entries a node has awaited in vain. At most one such message goes each way.
+    ReceiptCommitments(Vec<Signed<ReceiptCommitment>>),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -189,7 +191,7 @@ impl Message {
             | Self::MeterValueQuery(_)
             | Self::MeterValues(_)
             | Self::OrderResults(_) => Item::Sale,
-            Self::Receipts(_) | Self::Evidence(..) | Self::Branches(_) => Item::Evidence,
+            Self::Receipts(_) | Self::ReceiptCommitments(_) | Self::Evidence(..) | Self::Branches(_) => Item::Evidence,
             Self::Begin { .. }
             | Self::ReceiptStatuses(_)
             | Self::Summary(_)

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use cowbridge_ledger::Chain;
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    ChargerId, Directory, Evidence, FlightRecorder, Record, RecordNumber, RecordRun, Segment, SegmentWriter, Signature,
-    Statement, StatementEncoder, WireSegment,
+    ChargerId, Directory, Evidence, FlightRecorder, ReceiptCommitment, Record, RecordNumber, RecordRun, Segment,
+    SegmentWriter, Signature, Signed, Statement, StatementEncoder, WireSegment,
 };
 
+use crate::evidence::COMMITMENT_WIRE_VERSION;
 use crate::policy::Share;
-use crate::{Link, Message, Piece, RecordSet, list_public_numbers, pack_records};
+use crate::{Link, MAX_RELAYED_COMMITMENT_COUNT, Message, Piece, RecordSet, Salt, list_public_numbers, pack_records};
 
 /// Large enough for batched signature checks, small enough that a cut loses little and no lock is held for long.
 const BATCH_BYTES: usize = 32 * 1_024;
@@ -77,6 +78,22 @@ impl<'a> Sender<'a> {
             budget_bytes = rest_bytes;
             !self.send_message(&Message::Evidence(*accused, evidence.clone()))
         });
+    }
+
+    /// Sends a rotating part of `commitments`, within a sixteenth of the remaining bytes, and returns it.
+    pub fn send_commitments(
+        &mut self,
+        mut commitments: Vec<&Signed<ReceiptCommitment>>,
+        salt: &Salt,
+    ) -> Vec<Signed<ReceiptCommitment>> {
+        salt.rotate_items(&mut commitments);
+        let fitting_count = self.count_remaining_bytes() / 16 / size_of::<Signed<ReceiptCommitment>>();
+        let selected =
+            Vec::from_iter(commitments.into_iter().take(fitting_count.min(MAX_RELAYED_COMMITMENT_COUNT)).cloned());
+        let is_sent = !selected.is_empty()
+            && self.link.get_wire_version() >= Some(COMMITMENT_WIRE_VERSION)
+            && self.send_message(&Message::ReceiptCommitments(selected.clone()));
+        if is_sent { selected } else { Vec::new() }
     }
 
     /// Sends `statement`. Returns false if it does not fit.

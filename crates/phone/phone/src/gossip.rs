@@ -3,8 +3,8 @@
 use cowbridge_protocol::{ChargerId, Receipt, ReceiptTerms, StatementBatch};
 use cowbridge_sync::{
     CheckpointPosition, ContactError, DIGEST_WIRE_VERSION, KeyPosition, Link, MAX_RECEIPT_QUERY_COUNT,
-    MAX_UNDIGESTED_LOG_COUNT, Message, MissingDataReport, Peer, ReceiptStatus, Salt, SnapshotRequest, Summary,
-    check_invalid_signature_count, tolerate_unknown_charger,
+    MAX_RELAYED_COMMITMENT_COUNT, MAX_UNDIGESTED_LOG_COUNT, Message, MissingDataReport, Peer, ReceiptStatus, Salt,
+    SnapshotRequest, Summary, check_invalid_signature_count, tolerate_unknown_charger,
 };
 
 use serde_bytes::ByteBuf;
@@ -45,6 +45,7 @@ pub(crate) struct PhoneGossip {
     /// The lists of segments that have come ahead of a receipt.
     receipted_lists: Vec<ByteBuf>,
     unverified_statements: StatementBatch,
+    has_commitments: bool,
     invalid_signature_count: usize,
 }
 
@@ -68,6 +69,7 @@ impl PhoneGossip {
             peer_snapshots: Vec::new(),
             receipted_lists: Vec::new(),
             unverified_statements: StatementBatch::default(),
+            has_commitments: false,
             invalid_signature_count: 0,
         }
     }
@@ -193,6 +195,15 @@ impl PhoneGossip {
             }
             (Phase::Summary | Phase::Download, Message::Evidence(accused, evidence)) => {
                 tolerate_unknown_charger(phone.receive_evidence(accused, evidence, time))?;
+            }
+            (Phase::Download, Message::ReceiptCommitments(commitments))
+                if !self.has_commitments && commitments.len() <= MAX_RELAYED_COMMITMENT_COUNT =>
+            {
+                self.has_commitments = true;
+                for commitment in commitments {
+                    let result = phone.relay.commitments.receive_commitment(commitment, &phone.region.directory, time);
+                    tolerate_unknown_charger(result)?;
+                }
             }
             (Phase::Download, Message::Segments(bytes)) => self.receive_segments(phone, &bytes)?,
             (Phase::Download, Message::Branches(bytes)) => {

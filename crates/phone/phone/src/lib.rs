@@ -6,6 +6,7 @@ mod allocation;
 mod backup;
 mod balance;
 mod checkpoint_relay;
+mod commitment_cache;
 mod conflicts;
 mod contact;
 mod download;

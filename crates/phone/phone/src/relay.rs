@@ -9,6 +9,7 @@ use cowbridge_sync::{DEFAULT_WINDOW_BYTES, KeyPageCache, RequestedHead, Statemen
 
 use crate::Phone;
 use crate::checkpoint_relay::CheckpointRelay;
+use crate::commitment_cache::CommitmentCache;
 use crate::evidence_cache::EvidenceCache;
 use crate::record_cache::RecordCache;
 use crate::relay_store::RelayStore;
@@ -66,6 +67,7 @@ pub(crate) struct Relay {
     pub statements: StatementCache,
     pub checkpoints: CheckpointRelay,
     pub evidence: EvidenceCache,
+    pub commitments: CommitmentCache,
     pub releases: ReleaseCache,
     pub snapshots: SnapshotCache,
     pub visits: Visits,

@@ -82,6 +82,7 @@ impl Relay {
         let accused = Vec::from_iter(accusations.map(|&(accused, _)| accused));
         sender.send_evidence(&mut evidence, LIMITS.evidence.scale_bytes(window_bytes));
         opening_messages.iter().for_each(|message| _ = sender.send_message(message));
+        self.commitments.upload_commitments(&mut sender, summary, salt, time);
         self.exchange_keys(&mut sender, directory, recipient, is_bandwidth_limited);
         let request = (request != RecordRequest::default()).then_some(Message::RecordRequest(request));
         let report = report.filter(|_| !is_bandwidth_limited);

@@ -11,16 +11,16 @@ use std::sync::Arc;
 
 use cowbridge_ledger::Rejection;
 use cowbridge_protocol::{
-    Accusation, Attestation, ChargerId, Claim, ClaimPair, Evidence, LedgerFormat, Proof, Receipt, ReceiptTerms,
-    Segment, VerifyError,
+    Accusation, Attestation, ChargerId, Claim, ClaimPair, Evidence, LedgerFormat, Proof, Receipt, ReceiptCommitment,
+    ReceiptTerms, Segment, Signed, VerifyError,
 };
 use cowbridge_storage::{Disk, StorageError, load_value, save_value};
 
 pub(crate) use self::checks::EvidenceChecker;
 use self::unmatched_receipts::UnmatchedReceipts;
 use self::vote_paths::{PathSearch, VotePaths};
-use crate::Replica;
 use crate::store::{Convictions, HaltCause, Store};
+use crate::{Identity, Replica};
 
 /// Outlasts a road closure. Without an end, phones would fetch every prefix again after each eviction.
 const PREFIX_RELAY_DURATION_S: u64 = 30 * 86_400;
@@ -39,9 +39,17 @@ pub(crate) struct EvidenceStore {
 }
 
 impl EvidenceStore {
-    pub fn open(convictions: Convictions, replica: &Replica) -> Result<Self, StorageError> {
+    pub fn open(convictions: Convictions, replica: &Replica, identity: &Identity) -> Result<Self, StorageError> {
         let accusation_times = load_accusation_times(replica.get_data_disk())?;
-        Ok(Self { convictions, accusation_times, vote_paths: VotePaths::load(replica)?, ..Self::default() })
+        let rank_key = identity.secret_key.derive("receipt rank", &());
+        let unmatched_receipts = UnmatchedReceipts::load(replica.get_data_disk(), rank_key)?;
+        Ok(Self {
+            convictions,
+            accusation_times,
+            unmatched_receipts,
+            vote_paths: VotePaths::load(replica)?,
+            ..Self::default()
+        })
     }
 
     pub fn get_vote_paths(&self) -> &VotePaths {
@@ -61,8 +69,17 @@ impl EvidenceStore {
         replica.get_directory().list_charger_logs(log).find_map(|id| self.convictions.get(&id))
     }
 
-    pub fn drop_matched_receipts(&mut self, replica: &Replica) {
-        self.unmatched_receipts.remove_held(replica);
+    /// Compares the kept receipts with the entries that have arrived since.
+    pub fn check_matched_receipts(&mut self, replica: &mut Replica, store: &mut Store, time: i64) {
+        let is_convicted = |id| self.convictions.contains_key(&id);
+        for commitment in self.unmatched_receipts.take_matched(replica, is_convicted, time) {
+            _ = self.receive_commitment(commitment, false, replica, store);
+        }
+    }
+
+    /// Lists the receipts that other nodes should compare with theirs.
+    pub fn list_relayed_commitments(&self, replica: &Replica, time: i64) -> Vec<&Signed<ReceiptCommitment>> {
+        self.unmatched_receipts.list_relayed(replica, time)
     }
 
     /// Halts the node, which has met a signature of its own that it did not make.
@@ -82,31 +99,46 @@ impl EvidenceStore {
         store: &mut Store,
     ) -> Result<(), VerifyError> {
         let ReceiptTerms { charger, sequence, entry_hash, .. } = receipt.terms;
-        if self.is_convicted(charger) {
-            return Ok(());
-        }
-        if sequence >= replica.get_held_length(charger) {
-            let proof = self.unmatched_receipts.insert(receipt, replica.get_directory())?;
-            proof.into_iter().for_each(|proof| self.convict(charger, Evidence::Proof(proof), replica, store));
+        self.receive_commitment(receipt.get_commitment(), false, replica, store)?;
+        if self.is_convicted(charger) || sequence >= replica.get_held_length(charger) {
             return Ok(());
         }
         receipt.verify(replica.get_directory())?;
-        if !EvidenceChecker::new(replica).is_receipt_false(&receipt.terms) {
+        // Whoever can check the receipt holds the key of its entry.
+        if EvidenceChecker::new(replica).is_receipt_false(&receipt.terms)
+            && replica.holds_claim(charger, &Claim { length: sequence + 1, hash: entry_hash })
+            && let Some((_, key)) = replica.find_entry_coding(charger, sequence)
+        {
+            self.convict(charger, Evidence::Accusation(Accusation::seal_receipt(receipt, key)), replica, store);
+        }
+        Ok(())
+    }
+
+    /// Convicts the signer if the replica or a kept receipt has another hash at that sequence number. Keeps
+    /// `commitment` if neither has one. `is_relayed` says that it comes from another node, not from its driver.
+    pub fn receive_commitment(
+        &mut self,
+        commitment: Signed<ReceiptCommitment>,
+        is_relayed: bool,
+        replica: &mut Replica,
+        store: &mut Store,
+    ) -> Result<(), VerifyError> {
+        let ReceiptCommitment { charger, sequence, entry_hash, .. } = commitment.value;
+        if self.is_convicted(charger) {
             return Ok(());
         }
-        let length = sequence + 1;
-        let evidence = match replica.holds_claim(charger, &Claim { length, hash: entry_hash }) {
-            // Whoever can check the receipt holds the key of its entry.
-            true => replica
-                .find_entry_coding(charger, sequence)
-                .map(|(_, key)| Evidence::Accusation(Accusation::seal_receipt(receipt, key))),
-            false => replica.read_segment(charger, sequence).and_then(|segment| {
-                Proof::against_segment(Attestation::Receipt(receipt.get_commitment()), length, &segment)
-                    .map(Evidence::Proof)
-            }),
+        let proof = if sequence < replica.get_held_length(charger) {
+            let segment = replica.read_segment(charger, sequence);
+            let segment = segment.filter(|it| it.get_hash(sequence + 1).is_some_and(|&hash| hash != entry_hash));
+            segment.and_then(|it| Proof::against_segment(Attestation::Receipt(commitment), sequence + 1, &it))
+        } else if let Some(kept) = self.unmatched_receipts.find_commitment(charger, sequence) {
+            (kept.value.entry_hash != entry_hash).then(|| Proof::from_receipts(kept.clone(), commitment))
+        } else {
+            replica.get_directory().verify_charger_signature(charger, &commitment)?;
+            self.unmatched_receipts.insert_commitment(commitment, is_relayed);
+            None
         };
-        evidence.into_iter().for_each(|evidence| self.convict(charger, evidence, replica, store));
-        Ok(())
+        proof.map_or(Ok(()), |proof| self.receive_proof(charger, &proof, replica, store))
     }
 
     pub fn receive_proof(
@@ -215,8 +247,10 @@ impl EvidenceStore {
         !is_stopped && self.find_conviction(charger, replica).is_none() && !replica.get_directory().is_retired(charger)
     }
 
-    /// Saves what lets other nodes check this node's accusations: their times, and the paths of double votes.
+    /// Saves the unmatched receipts, and what lets other nodes check this node's accusations: their times, and the paths
+    /// of double votes.
     pub fn save_accusations(&mut self, disk: &mut dyn Disk, time: i64) -> Result<(), StorageError> {
+        self.unmatched_receipts.save_commitments(disk, time)?;
         let mut vote_paths = std::mem::take(&mut self.vote_paths);
         let result = vote_paths.update_and_save(disk, |signer| self.is_recently_accused(signer, time), time);
         self.vote_paths = vote_paths;

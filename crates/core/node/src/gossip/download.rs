@@ -72,6 +72,7 @@ impl GossipView<'_> {
             sender.send_message(&Message::Segments(self.gossip.encode_untaken_entries(self.replica)));
         }
         sender.send_evidence(&mut evidence.unsent, LIMITS.evidence.scale_bytes(window_bytes));
+        sender.send_commitments(self.evidence.list_relayed_commitments(self.replica, time), salt);
         if !phone.keys.is_empty() {
             let order =
                 KeyPageOrder { directory: self.replica.get_directory(), charger: self.replica.get_voter(), salt };

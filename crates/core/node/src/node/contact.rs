@@ -4,8 +4,8 @@ use cowbridge_protocol::{Accusation, ChargerId, Evidence, StatementBatch};
 use cowbridge_sync::policy::LIMITS;
 use cowbridge_sync::{
     CheckpointPosition, ContactError, DigestReport, Greeting, Hello, KeyPosition, Link, LinkBinding,
-    MAX_RECEIPT_QUERY_COUNT, Message, Salt, Sender, SnapshotRequest, Summary, ValleyDigests,
-    check_invalid_signature_count, tolerate_unknown_charger,
+    MAX_RECEIPT_QUERY_COUNT, MAX_RELAYED_COMMITMENT_COUNT, Message, Salt, Sender, SnapshotRequest, Summary,
+    ValleyDigests, check_invalid_signature_count, tolerate_unknown_charger,
 };
 
 use super::{Durable, Node, Outbox};
@@ -59,6 +59,7 @@ pub struct Contact {
     unverified_statements: StatementBatch,
     /// Each receipt can cost a replay of its log, so the limit is per contact.
     receipt_count: usize,
+    has_commitments: bool,
     invalid_signature_count: usize,
 }
 
@@ -86,6 +87,7 @@ impl Contact {
             has_missing_data_report: false,
             unverified_statements: StatementBatch::default(),
             receipt_count: 0,
+            has_commitments: false,
             invalid_signature_count: 0,
         })
     }
@@ -298,6 +300,15 @@ impl Contact {
             {
                 self.receipt_count += receipts.len();
                 receipts.iter().try_for_each(|receipt| tolerate_unknown_charger(node.receive_receipt(receipt)))?;
+            }
+            (Phase::Upload(_), Message::ReceiptCommitments(commitments))
+                if !self.has_commitments && commitments.len() <= MAX_RELAYED_COMMITMENT_COUNT =>
+            {
+                self.has_commitments = true;
+                for commitment in commitments {
+                    let result = node.evidence.receive_commitment(commitment, true, &mut node.replica, &mut node.store);
+                    tolerate_unknown_charger(result)?;
+                }
             }
             (Phase::Upload(_), Message::KeyPositions(keys)) => self.phone_keys = KeyPosition::check_limits(keys)?,
             (Phase::Upload(_), Message::MissingDataReport(report) | Message::TransientMissingDataReport(report))

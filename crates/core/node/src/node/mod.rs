@@ -97,7 +97,7 @@ impl Node {
             replica.apply_public_record(&change.record);
             replica.set_own_log(change.successor);
         }
-        let evidence = EvidenceStore::open(store.load_data(&mut replica)?, &replica)?;
+        let evidence = EvidenceStore::open(store.load_data(&mut replica)?, &replica, &identity)?;
         successor_log::resume_successor_log(&mut store, &mut replica)?;
         if identity.get_voter().is_some() {
             replica.hold_installed_records();
@@ -143,6 +143,7 @@ impl Node {
         self.guard_keys();
         self.store.begin_commit(time)?;
         self.begin_consensus().repair_damage();
+        self.evidence.check_matched_receipts(&mut self.replica, &mut self.store, time);
         self.update_valley_states(time);
         self.begin_certification(time).take_new_certificates();
         self.begin_certification(time).read_transfer_lists();
@@ -151,7 +152,6 @@ impl Node {
             self.begin_consensus().run_voting_rules();
         }
         let scopes = self.begin_consensus().list_due_scopes(time);
-        self.evidence.drop_matched_receipts(&self.replica);
         self.gossip.record_arrivals(&self.replica, time);
         let permits = self.store.save_ballots(&scopes, &mut self.replica, &self.identity, time)?;
         self.begin_certification(time).guard_heads()?;

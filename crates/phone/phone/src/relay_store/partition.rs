@@ -13,6 +13,7 @@ use super::chain_changes::{ChangeWriter, apply_changes};
 use super::interest_changes::SavedInterest;
 use super::visit_changes;
 use crate::Phone;
+use crate::commitment_cache::CommitmentCache;
 use crate::record_cache::measure_record;
 use crate::relay::Relay;
 use crate::release_demand::ReleaseDemand;
@@ -28,7 +29,8 @@ const CHECKPOINT_PARTITION: usize = FIRST_RELEASE_PARTITION + RELEASE_PARTITION_
 const SNAPSHOT_DEMAND_PARTITION: usize = CHECKPOINT_PARTITION + 1;
 /// After the demand, without which the cache takes no piece.
 const SNAPSHOT_PIECE_PARTITION: usize = SNAPSHOT_DEMAND_PARTITION + 1;
-pub(super) const PARTITION_COUNT: usize = SNAPSHOT_PIECE_PARTITION + 1;
+const COMMITMENT_PARTITION: usize = SNAPSHOT_PIECE_PARTITION + 1;
+pub(super) const PARTITION_COUNT: usize = COMMITMENT_PARTITION + 1;
 
 /// What replaying the files would yield. It shares its data with the cache.
 #[derive(Default)]
@@ -45,6 +47,7 @@ pub(super) struct Baseline {
     checkpoints: CheckpointCache,
     snapshot_demand: SnapshotDemand,
     snapshot_pieces: Vec<Arc<ReleasePiece>>,
+    commitments: CommitmentCache,
 }
 
 #[derive(Clone, Copy)]
@@ -58,6 +61,7 @@ pub(super) enum Partition {
     Checkpoints,
     SnapshotDemand,
     SnapshotPieces,
+    Commitments,
     /// The logs whose index has this remainder.
     Segments(usize),
     /// The release pieces whose index has this remainder.
@@ -93,6 +97,7 @@ impl Partition {
             CHECKPOINT_PARTITION => Self::Checkpoints,
             SNAPSHOT_DEMAND_PARTITION => Self::SnapshotDemand,
             SNAPSHOT_PIECE_PARTITION => Self::SnapshotPieces,
+            COMMITMENT_PARTITION => Self::Commitments,
             FIRST_RELEASE_PARTITION.. => Self::Releases(index - FIRST_RELEASE_PARTITION),
             _ => Self::Segments(index - FIRST_SEGMENT_PARTITION),
         }
@@ -110,6 +115,7 @@ impl Partition {
             Self::Checkpoints => format!("{prefix}checkpoints"),
             Self::SnapshotDemand => format!("{prefix}snapshot-demand"),
             Self::SnapshotPieces => format!("{prefix}snapshot-pieces"),
+            Self::Commitments => format!("{prefix}commitments"),
             Self::Segments(remainder) => format!("{prefix}segments-{remainder}"),
             Self::Releases(remainder) => format!("{prefix}releases-{remainder}"),
         }
@@ -137,6 +143,7 @@ impl Partition {
             Self::ReleaseDemand => encode(&relay.releases.demand).len(),
             Self::Checkpoints => relay.checkpoints.measure_bytes(),
             Self::SnapshotDemand => encode(&relay.snapshots.demand).len(),
+            Self::Commitments => encode(&relay.commitments).len(),
             Self::SnapshotPieces => relay.snapshots.list_pieces().map(|piece| piece.bytes.len()).sum(),
             Self::Releases(remainder) => {
                 list_release_pieces(remainder, relay).iter().map(|piece| piece.bytes.len()).sum()
@@ -203,6 +210,11 @@ impl Partition {
                 let saved = if is_rewrite { SnapshotDemand::default() } else { saved };
                 (saved != relay.snapshots.demand).then(|| encode(&relay.snapshots.demand))
             }
+            Self::Commitments => {
+                let saved = std::mem::replace(&mut baseline.commitments, relay.commitments.clone());
+                let saved = if is_rewrite { CommitmentCache::default() } else { saved };
+                (saved != relay.commitments).then(|| encode(&relay.commitments))
+            }
             Self::SnapshotPieces => {
                 let current = relay.snapshots.list_pieces().cloned().collect();
                 let pieces = take_additions(&mut baseline.snapshot_pieces, current, is_rewrite);
@@ -263,6 +275,11 @@ impl Partition {
             Self::SnapshotDemand => frames.last().into_iter().try_for_each(|frame| {
                 relay.snapshots.demand = decode(frame)?;
                 relay.store.baseline.snapshot_demand = relay.snapshots.demand.clone();
+                Ok(())
+            }),
+            Self::Commitments => frames.last().into_iter().try_for_each(|frame| {
+                relay.commitments = decode(frame)?;
+                relay.store.baseline.commitments = relay.commitments.clone();
                 Ok(())
             }),
             Self::SnapshotPieces => frames.iter().try_for_each(|frame| {

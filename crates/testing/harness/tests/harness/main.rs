@@ -109,4 +109,5 @@ mod vouchers;
 mod wallet;
 mod wallet_backups;
 mod wide_quorum_sets;
+mod withheld_receipts;
 mod write_limit;
