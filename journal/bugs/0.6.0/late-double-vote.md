@@ -10,6 +10,8 @@
 
 A member pins at most eight older statements for claims within final prefixes. Each charger ranks the logs differently, so a liar cannot make all of them evict the same claim.
 
+**A second bug that this exposed.** Seed 11 of `random_forks` then replaced no credit. The office replays each head of a seal, and held the blocks of a liar's head only as long as a stale witness pinned them. It now keeps and requests the heads of every seal, not only those of abandoned logs.
+
 **What still escapes.** Each needs a claim that no charger has counted, or that cannot be opened.
 
 - A claim under a digest that covers only final entries when it arrives, and is superseded before the other claim arrives. No charger verifies such a digest.

@@ -1,6 +1,6 @@
 //! The commitments of receipts whose entries chargers have awaited in vain. Two that meet can prove a fork.
 
-use cowbridge_protocol::{Directory, ReceiptCommitment, Signed, VerifyError};
+use cowbridge_protocol::{Directory, ReceiptCommitment, Signed};
 use cowbridge_sync::{MAX_RELAYED_COMMITMENT_COUNT, Salt, Sender, Summary};
 use serde::{Deserialize, Serialize};
 
@@ -13,20 +13,14 @@ const LIFETIME_S: u64 = 14 * 86_400;
 pub(crate) struct CommitmentCache(Vec<(i64, Signed<ReceiptCommitment>)>);
 
 impl CommitmentCache {
-    pub fn receive_commitment(
-        &mut self,
-        commitment: Signed<ReceiptCommitment>,
-        directory: &Directory,
-        time: i64,
-    ) -> Result<(), VerifyError> {
-        // A contested index has two keys, and a charger that knows only the other one would end the contact.
-        if directory.is_contested(commitment.value.charger) || self.0.iter().any(|(_, held)| *held == commitment) {
-            return Ok(());
+    /// Ignores one that it cannot verify: an honest charger may know an index or a key that this phone does not.
+    pub fn receive_commitment(&mut self, commitment: Signed<ReceiptCommitment>, directory: &Directory, time: i64) {
+        if self.0.iter().all(|(_, held)| *held != commitment)
+            && directory.verify_charger_signature(commitment.value.charger, &commitment).is_ok()
+        {
+            self.0.push((time, commitment));
+            self.0.drain(..self.0.len().saturating_sub(MAX_COMMITMENT_COUNT));
         }
-        directory.verify_charger_signature(commitment.value.charger, &commitment)?;
-        self.0.push((time, commitment));
-        self.0.drain(..self.0.len().saturating_sub(MAX_COMMITMENT_COUNT));
-        Ok(())
     }
 
     /// Uploads some commitments. A peer that holds the entry decides on its receipt, which then travels no further.

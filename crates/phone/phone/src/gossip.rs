@@ -201,8 +201,7 @@ impl PhoneGossip {
             {
                 self.has_commitments = true;
                 for commitment in commitments {
-                    let result = phone.relay.commitments.receive_commitment(commitment, &phone.region.directory, time);
-                    tolerate_unknown_charger(result)?;
+                    phone.relay.commitments.receive_commitment(commitment, &phone.region.directory, time);
                 }
             }
             (Phase::Download, Message::Segments(bytes)) => self.receive_segments(phone, &bytes)?,

@@ -180,7 +180,12 @@ fn build_vectors() -> Vec<Value> {
             paid_wh: 7_500,
             advanced_wh,
         };
-        vectors.add_vector(name, terms, encode(&Receipt::sign(network, &charger_key, terms)));
+        let receipt = Receipt::sign(network, &charger_key, terms);
+        vectors.add_vector(name, terms, encode(&receipt));
+        vectors.add_message(
+            &format!("commitment of the {name}"),
+            Message::ReceiptCommitments(vec![receipt.get_commitment()]),
+        );
     }
 
     let logs = vec![LogClaims {

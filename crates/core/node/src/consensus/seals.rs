@@ -58,11 +58,15 @@ impl ConsensusContext<'_> {
         has_grown
     }
 
+    /// Returns the sealed heads of log `id`, if this node is the office. It replays each before it replaces credit.
+    pub(super) fn list_office_heads(&self, id: ChargerId) -> &[Claim] {
+        let is_office = self.replica.get_own_log().is_none();
+        is_office.then(|| self.replica.get_directory().get_plans().find_seal(id)).flatten().unwrap_or_default()
+    }
+
     /// Returns the sealed heads of log `id`, if it is abandoned and this node is the office.
-    pub(super) fn list_binding_heads(&self, id: ChargerId) -> &[Claim] {
-        let directory = self.replica.get_directory();
-        let is_binding = self.replica.get_own_log().is_none() && directory.is_abandoned(id);
-        is_binding.then(|| directory.get_plans().find_seal(id)).flatten().unwrap_or_default()
+    fn list_binding_heads(&self, id: ChargerId) -> &[Claim] {
+        if self.replica.get_directory().is_abandoned(id) { self.list_office_heads(id) } else { &[] }
     }
 
     pub(super) fn find_followed_booking_limit(&self, id: ChargerId) -> u32 {

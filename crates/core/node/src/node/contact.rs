@@ -305,9 +305,9 @@ impl Contact {
                 if !self.has_commitments && commitments.len() <= MAX_RELAYED_COMMITMENT_COUNT =>
             {
                 self.has_commitments = true;
+                // An honest phone may know an index that this node does not, or the other key of a contested one.
                 for commitment in commitments {
-                    let result = node.evidence.receive_commitment(commitment, true, &mut node.replica, &mut node.store);
-                    tolerate_unknown_charger(result)?;
+                    _ = node.evidence.receive_commitment(commitment, true, &mut node.replica, &mut node.store);
                 }
             }
             (Phase::Upload(_), Message::KeyPositions(keys)) => self.phone_keys = KeyPosition::check_limits(keys)?,

@@ -135,7 +135,12 @@ impl Run {
         if input.ratio(1, 4)? {
             messages.push(super::checkpoint_values::generate_snapshot_requests(input)?);
         }
-        messages.extend([Message::Receipts(receipts), adversary.generate_summary(input, Some(&reference))?]);
+        let commitments = Message::ReceiptCommitments(receipts.iter().map(|it| it.get_commitment()).collect());
+        messages.extend([
+            Message::Receipts(receipts),
+            commitments,
+            adversary.generate_summary(input, Some(&reference))?,
+        ]);
         _ = phone.exchange(charger, &messages);
         Ok(())
     }
