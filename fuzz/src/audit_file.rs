@@ -116,7 +116,7 @@ pub fn fuzz_audit_file(bytes: &[u8]) -> Result<()> {
     };
     let shares = vec![booked; generate_u32(input, 1)?.clamp(1, 3) as usize];
     let sessions = (0..generate_u32(input, 1)?.min(3)).map(|_| generate_session(input, sequence, cooperative.time));
-    let log = LogBooks { charger: CHARGER, shares, sessions: sessions.collect::<Result<_>>()? };
+    let log = LogBooks { shares, sessions: sessions.collect::<Result<_>>()?, ..LogBooks::new(CHARGER) };
 
     let mut scanner =
         LogScanner::new(directory, replica.get_ledger_keys(), &LogState::new(CHARGER), log.list_signed_lengths());

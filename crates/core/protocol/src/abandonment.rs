@@ -45,6 +45,8 @@ pub(crate) struct Abandonments {
     successor_logs: BTreeMap<ChargerId, BTreeSet<ChargerId>>,
     /// For the logs of chargers that have a successor log. All but the current one have the suffix `#index`.
     infos: BTreeMap<ChargerId, ChargerInfo>,
+    /// The names without that suffix.
+    original_names: BTreeMap<ChargerId, String>,
 }
 
 impl Abandonments {
@@ -59,7 +61,29 @@ impl Abandonments {
             let is_current = is_chosen && self.find_successor(id).is_none();
             let name = if is_current { info.name.clone() } else { format!("{}#{id}", info.name) };
             self.infos.insert(id, ChargerInfo { name, ..info.clone() });
+            if is_current {
+                self.original_names.remove(&id);
+            } else {
+                self.original_names.insert(id, info.name.clone());
+            }
         }
+    }
+
+    /// Repeats the suffix of each log whose name is in `reserved_names`.
+    pub fn separate_names(&mut self, reserved_names: &BTreeSet<String>) {
+        for (id, info) in self.infos.iter_mut().filter(|(id, _)| self.original_names.contains_key(id)) {
+            while reserved_names.contains(&info.name) {
+                info.name += &format!("#{id}");
+            }
+        }
+    }
+
+    pub fn has_suffixed_names(&self) -> bool {
+        !self.original_names.is_empty()
+    }
+
+    pub fn find_original_name(&self, log: ChargerId) -> Option<&str> {
+        self.original_names.get(&log).map(String::as_str)
     }
 
     #[inline]

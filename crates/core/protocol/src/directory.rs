@@ -139,6 +139,13 @@ impl Directory {
         matches.min_by_key(|(_, info)| info.name != name).map(|(charger, _)| charger)
     }
 
+    /// Returns the name of a log that is listed as `NAME#INDEX`, because a later log or enrolment has that name.
+    pub fn find_original_name(&self, charger: ChargerId) -> Option<&str> {
+        let enrolled_name = || Some(self.joined.find_enrollment(charger)?.enrolled_name.as_str());
+        let name = self.abandonments.find_original_name(charger).or_else(enrolled_name)?;
+        (name != self.get_charger(charger)?.name).then_some(name)
+    }
+
     /// Returns the charger's name, or its index if its enrolment has not arrived.
     pub fn format_charger(&self, charger: ChargerId) -> String {
         self.get_charger(charger).map_or_else(|| format!("#{charger}"), |info| info.name.clone())
@@ -396,7 +403,15 @@ impl Directory {
         (charger, info): (ChargerId, &ChargerInfo),
         plan: Option<RecordNumber>,
     ) {
-        if self.is_joinable(charger) && self.joined.insert_enrollment(charger, number, info) {
+        let is_enrolled = self.is_joinable(charger) && self.joined.insert_enrollment(charger, number, info);
+        // Every successor log is enrolled, so this also follows each abandonment that changes a name.
+        if self.abandonments.has_suffixed_names() {
+            let chargers = self.roster.list_chargers().chain(self.joined.list_chargers());
+            let names = chargers.filter(|&(id, info)| info.name.contains('#') && self.find_original_name(id).is_none());
+            let reserved_names = names.map(|(id, _)| self.format_charger(id)).collect();
+            self.abandonments.separate_names(&reserved_names);
+        }
+        if is_enrolled {
             self.plans.set_first_plan(charger, plan);
             let mut valleys = std::mem::take(&mut self.valleys);
             Arc::make_mut(&mut valleys).assign_charger(charger, &info.valley);

@@ -13,7 +13,7 @@ pub(crate) struct Enrollment {
     pub record: RecordNumber,
     /// Its `name` has the suffix `#index` if a later enrolment of another index has the same `enrolled_name`.
     pub info: ChargerInfo,
-    enrolled_name: String,
+    pub enrolled_name: String,
     /// The distinct keys of all enrolments of this index.
     pub keys: Vec<PublicKey>,
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cowbridge_office::{Alarm, AlarmKind, AlarmMonitor, ValidatorSets, ValleyFinality, ValleyValidators};
-use cowbridge_treasury::{MisdatedSales, Tenures, Treasury};
+use cowbridge_treasury::{ClosedHostRates, MisdatedSales, Tenures, Treasury};
 use serde::{Deserialize, Serialize};
 
 use crate::duties::DutyFailure;
@@ -71,6 +71,10 @@ fn list_payout_alarms(treasury: &Treasury) -> anyhow::Result<Vec<Alarm>> {
              wrong, or a restore has lost an earlier import. Enter the first entry after that handover"
         );
         alarms.push(Alarm { kind: AlarmKind::DoubtfulHandover, subject: charger, message });
+    }
+    for (charger, question) in ClosedHostRates::new(treasury).list_doubts()? {
+        let message = format!("At {charger}: {question}");
+        alarms.push(Alarm { kind: AlarmKind::DoubtfulHostRate, subject: charger, message });
     }
     for (charger, sale_count) in MisdatedSales::new(treasury).count_undecided_sales()? {
         let message = format!(

@@ -3,13 +3,14 @@
 use std::collections::HashMap;
 
 use anyhow::{bail, ensure};
-use cowbridge_office::{NO_TARIFF_NAME, TariffDrafts, draft_host_payouts, normalize_text};
+use cowbridge_office::{HostEventKind, NO_TARIFF_NAME, TariffDrafts};
 use cowbridge_protocol::ChargerId;
-use cowbridge_treasury::{ImportSummary, Prices, SaleTermIndex};
+use cowbridge_treasury::{HostRates, ImportSummary, Prices, SaleTermIndex, compute_host_key};
 use serde::{Deserialize, Serialize};
 
+use crate::host_rate_records::{draft_publication, sign_publication, update_host_rates};
 use crate::imports::InputFile;
-use crate::margins::sign_price_records;
+use crate::margins::PriceList;
 use crate::prices::MAX_PRICE_MINOR;
 use crate::tariffs::{begin_change, count_changes, read_import_rows};
 use crate::{Command, Context};
@@ -20,37 +21,40 @@ pub(crate) fn round_to_entry_time(context: &Context, time: i64) -> i64 {
     time.min(roster.start_time + 60 * i64::from(roster.count_minutes(time)))
 }
 
-pub(crate) fn compute_match_key(payee: &str) -> String {
-    normalize_text(payee).to_lowercase()
-}
-
-/// The chargers of each host, by [`compute_match_key`].
+/// The chargers of each host, by [`compute_host_key`].
 fn load_host_chargers(context: &Context) -> anyhow::Result<HashMap<String, Vec<ChargerId>>> {
+    update_host_rates(context)?;
     let mut chargers = HashMap::<_, Vec<_>>::new();
     for (charger, payee) in SaleTermIndex::new(&context.books.treasury).list_hosts()? {
-        chargers.entry(compute_match_key(&payee)).or_default().push(charger);
+        chargers.entry(compute_host_key(&payee)).or_default().push(charger);
     }
     Ok(chargers)
 }
 
-/// Signs each rate that its chargers do not have from `start_time` on, and returns how many those are.
+/// Signs each rate that its host does not have from `start_time` on, and returns how many those are.
 fn change_rates(
     context: &mut Context,
-    mut rates: Vec<(&[ChargerId], Option<u32>)>,
+    rates: Vec<(String, Option<u32>)>,
     start_time: i64,
     allows_loss: bool,
 ) -> anyhow::Result<usize> {
-    let (start_time, drafts) = (round_to_entry_time(context, start_time), TariffDrafts::new(&context.books.office));
-    rates.retain(|&(chargers, rate)| {
-        chargers.iter().any(|&charger| drafts.list_payout_schedule(charger, start_time) != [(start_time, rate)])
-    });
-    for rate in rates.iter().filter_map(|&(_, rate)| rate) {
-        ensure!(rate <= MAX_PRICE_MINOR, "payout_minor_per_kwh={rate} exceeds {MAX_PRICE_MINOR}");
-        // A rate cannot be checked before the first price.
-        Prices::new(&context.books.treasury).get_currency()?;
+    let (start_time, host_rates) = (round_to_entry_time(context, start_time), HostRates::new(&context.books.treasury));
+    let mut changed_count = 0;
+    for (payee, rate) in rates {
+        if host_rates.list_current_rates(&payee, start_time)? == [(start_time, rate)] {
+            continue;
+        }
+        if let Some(rate) = rate {
+            ensure!(rate <= MAX_PRICE_MINOR, "payout_minor_per_kwh={rate} exceeds {MAX_PRICE_MINOR}");
+            // A rate cannot be checked before the first price.
+            Prices::new(&context.books.treasury).get_currency()?;
+        }
+        host_rates.append_event(HostEventKind::Rate { payee, start_time, rate }, context.time)?;
+        changed_count += 1;
     }
-    let changes = rates.iter().flat_map(|&(chargers, rate)| chargers.iter().map(move |&id| (start_time, rate, id)));
-    sign_price_records(context, draft_host_payouts(changes), allows_loss).map(|()| rates.len())
+    let records = draft_publication(context)?;
+    PriceList::load(context, &[])?.require_margins(context, &records, allows_loss)?;
+    sign_publication(context, records).map(|()| changed_count)
 }
 
 /// Replaces the host's earlier rates, scheduled ones included.
@@ -72,10 +76,13 @@ impl Command for SetHostRate {
 
     fn run(self, context: &mut Context) -> anyhow::Result<usize> {
         let start_time = begin_change(context, self.effective_time)?;
-        let Some(chargers) = load_host_chargers(context)?.remove(&compute_match_key(&self.payee)) else {
+        let chargers = load_host_chargers(context)?.remove(&compute_host_key(&self.payee));
+        // A former host keeps their rate, which applies again if they return.
+        let has_rates = !HostRates::new(&context.books.treasury).load_schedule(&self.payee)?.is_empty();
+        let Some(chargers) = chargers.or(has_rates.then(Vec::new)) else {
             bail!("payee={:?} is the host of no charger; `office import-chargers` names the hosts", self.payee)
         };
-        change_rates(context, vec![(&chargers, self.payout_minor_per_kwh)], start_time, self.allows_loss)?;
+        change_rates(context, vec![(self.payee, self.payout_minor_per_kwh)], start_time, self.allows_loss)?;
         Ok(chargers.len())
     }
 }
@@ -97,15 +104,15 @@ impl Command for ImportHostRates {
         let currency = Prices::new(&context.books.treasury).get_currency()?;
         let columns = ["payee", "payout_per_kwh"];
         let (rates, summary) = read_import_rows(&self.file, columns, "", |row, [payee_cell, rate_cell]| {
-            let key = compute_match_key(payee_cell.require_text()?);
-            let chargers = hosts.get(&key).ok_or_else(|| payee_cell.reject("is the host of no charger"))?;
+            let key = compute_host_key(payee_cell.require_text()?);
+            hosts.get(&key).ok_or_else(|| payee_cell.reject("is the host of no charger"))?;
             let mut rate = None;
             if !rate_cell.require_text()?.eq_ignore_ascii_case(NO_TARIFF_NAME) {
                 row.require_all_decimals("payout_per_kwh")?;
                 let amount_minor = rate_cell.parse_amount(currency.decimal_places, &currency.code)?;
                 rate = Some(u32::try_from(amount_minor).map_err(|_| rate_cell.reject("is negative or too large"))?);
             }
-            Ok((chargers.as_slice(), rate))
+            Ok((key, rate))
         })?;
         let changed_count = change_rates(context, rates.into_iter().collect(), start_time, self.allows_loss)?;
         Ok(count_changes(summary, changed_count))

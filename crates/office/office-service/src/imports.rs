@@ -1,20 +1,22 @@
 //! CSV imports. A file is imported entirely or not at all.
 
 use std::cell::LazyCell;
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context as _, ensure};
-use cowbridge_office::{HostEvent, HostEventKind};
+use anyhow::{Context as _, bail, ensure};
+use cowbridge_protocol::{ChargerId, PublicRecord};
 use cowbridge_treasury::banking::ListFile;
-use cowbridge_treasury::{CsvImporter, ImportSummary, PaymentImporter, Tenures};
+use cowbridge_treasury::{CsvImporter, ImportSummary, PaymentImporter, SaleTermIndex, compute_host_key};
 use serde::{Deserialize, Serialize};
 
-use crate::host_rate_moves::{HostSnapshot, apply_rate_changes};
+use crate::host_rate_records::{draft_publication, sign_publication, update_host_rates};
 use crate::languages::parse_setting;
-use crate::{Bookkeeper, Command, Context};
+use crate::margins::{Loss, PriceList};
+use crate::{Command, Context};
 
 /// A year of payments of 40,000 members takes about 100 MB.
 pub const MAX_IMPORT_BYTES: u64 = 256 << 20;
@@ -82,23 +84,46 @@ impl Command for ImportChargers {
     fn run(self, context: &mut Context) -> anyhow::Result<ImportSummary> {
         // The names are checked against the database's copy of the roster.
         context.books.refresh_chargers(context.time)?;
-        let (Self(file), time, Bookkeeper { office, treasury, .. }) = (self, context.time, &*context.books);
-        Tenures::new(treasury).apply_records(office)?;
-        let former_hosts = HostSnapshot::load(context)?;
+        update_host_rates(context)?;
+        let (Self(file), time, treasury) = (self, context.time, &context.books.treasury);
+        let former_hosts = SaleTermIndex::new(treasury).list_hosts_by_start()?;
         let mut summary = CsvImporter::new(treasury).import_sites(&file.name, &file.bytes, time)?;
-        let host_events = std::mem::take(&mut summary.host_events);
-        let is_reassignment = |event: &HostEvent| matches!(event.kind, HostEventKind::Reassignment { .. });
-        let reassigned = host_events.iter().filter(|(_, events)| events.iter().any(is_reassignment));
         // A refusal must precede the first signature.
-        let rate_records = former_hosts.draft_rate_changes(context, &reassigned.map(|(id, _)| *id).collect())?;
-        if !context.is_dry_run {
-            for (charger, events) in &host_events {
-                context.books.office.sign_host_events(*charger, events, time)?;
-            }
-            apply_rate_changes(context, rate_records)?;
+        let rate_records = draft_publication(context)?;
+        require_host_margins(context, &former_hosts, &summary, &rate_records)?;
+        for (charger, events) in std::mem::take(&mut summary.host_events).iter().filter(|_| !context.is_dry_run) {
+            context.books.office.sign_host_events(*charger, events, time)?;
         }
-        Ok(summary)
+        sign_publication(context, rate_records).map(|()| summary)
     }
+}
+
+/// Fails if `records` make a host's rate cause a greater loss at their new charger than at the one that they have had
+/// longest. `former_hosts` are from before the import, in the order in which they got their chargers.
+fn require_host_margins(
+    context: &Context,
+    former_hosts: &[(ChargerId, String)],
+    summary: &ImportSummary,
+    records: &[PublicRecord],
+) -> anyhow::Result<()> {
+    if records.is_empty() {
+        return Ok(());
+    }
+    let references = former_hosts.iter().rev().map(|(charger, payee)| (compute_host_key(payee), *charger));
+    let (references, former_hosts) =
+        (HashMap::<_, _>::from_iter(references), HashMap::<_, _>::from_iter(former_hosts.iter().cloned()));
+    let hosts = SaleTermIndex::new(&context.books.treasury).list_hosts()?.into_iter();
+    let chargers = hosts
+        .filter(|(charger, payee)| former_hosts.get(charger) != Some(payee) && !summary.renamed_payees.contains(payee))
+        .map(|(charger, payee)| (charger, *references.get(&compute_host_key(&payee)).unwrap_or(&charger)));
+    let [prices, changed_prices] = [PriceList::load(context, &[])?, PriceList::load(context, records)?];
+    if let Some(Loss { charger_name, payout, price }) = prices.find_new_loss(context, &changed_prices, chargers)? {
+        bail!(
+            "at {charger_name}, the new host's own rate is {payout} for a kWh that costs {price}; change the tariff \
+             or the rate first. If the loss is intended, set the rate again after the import, with --allow-loss"
+        );
+    }
+    Ok(())
 }
 
 #[derive(Deserialize, Serialize)]

@@ -40,7 +40,7 @@ mod failed_commands;
 pub mod fleet;
 pub mod founding;
 pub mod health;
-mod host_rate_moves;
+mod host_rate_records;
 pub mod host_rates;
 pub mod imports;
 pub mod inspection;

@@ -100,6 +100,7 @@ impl Command for CorrectPayout {
         let (charger, time) = (context.books.get_charger(&self.charger)?, context.time);
         let (office, treasury) = (&mut context.books.office, &context.books.treasury);
         Payouts::new(treasury).correct_payout(&self.charger, self.amount_minor, &self.correction, time)?;
+        cowbridge_treasury::ClosedHostRates::new(treasury).resolve_amount_doubts(charger)?;
         let event = Tenures::new(treasury).date_correction(charger, &self.correction.reference, time)?;
         if let Some(event) = event.filter(|_| !context.is_dry_run) {
             office.sign_host_events(charger, &[event], time)?;
@@ -229,10 +230,14 @@ impl Command for ClosePeriod {
             context.books.forget_balance_cursor();
         }
         context.books.refresh(context.time)?;
-        crate::host_rate_moves::follow_readings(context)?;
+        crate::host_rate_records::publish_host_rates(context)?;
         // A dry run predicts the figures of the close, so it keeps contacts waiting, and must be short.
         if !context.is_dry_run {
-            context.run_on_treasury(|treasury, progress| Periods::new(treasury).require_intact_rows(progress))?;
+            let directory = context.books.office.get_node().get_replica().get_directory().clone();
+            context.run_on_treasury(|treasury, progress| {
+                Periods::new(treasury).require_intact_rows(progress)?;
+                cowbridge_treasury::ClosedHostRates::new(treasury).state_open_rates(&directory)
+            })?;
         }
         let Bookkeeper { office, treasury, progress, .. } = &*context.books;
         let books = Periods::new(treasury).close_period(self.allows_stale_ledger, progress, context.time)?;

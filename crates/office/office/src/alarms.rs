@@ -34,6 +34,7 @@ pub enum AlarmKind {
     PaidTwice,
     LateSales,
     DoubtfulHandover,
+    DoubtfulHostRate,
     MisdatedSales,
     RetirementDelayed,
     ChargerFault,
@@ -55,6 +56,7 @@ impl AlarmKind {
                 | Self::PaidTwice
                 | Self::LateSales
                 | Self::DoubtfulHandover
+                | Self::DoubtfulHostRate
                 | Self::MisdatedSales
                 | Self::RetirementDelayed
                 | Self::ChargerFault

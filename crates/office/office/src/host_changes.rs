@@ -26,6 +26,11 @@ pub enum HostEventKind {
     Reassignment { former_payee: String, payee: String, handover_times: Vec<i64>, closed: ClosedEarnings },
     /// The payout correction `reference` belongs to the host at the time of the event.
     PayoutCorrection { reference: String },
+    /// From `start_time` on, `payee` has this own rate in minor units per kWh, at any charger. The time of the event
+    /// orders it among the rates and renamings of all hosts.
+    Rate { payee: String, start_time: i64, rate: Option<u32> },
+    /// `payee` is the corrected name of `former_payee`, and has that host's rates and VAT number.
+    Rename { former_payee: String, payee: String },
 }
 
 /// The earnings of a charger that closed periods have fixed. No later reassignment moves them, even if a restore has

@@ -1,5 +1,7 @@
 //! What the treasury states about closed periods. The audit trusts none of it, and it names no driver.
 
+use std::collections::BTreeMap;
+
 use cowbridge_protocol::{ChargerId, SaleTerms, Signed};
 use serde::{Deserialize, Serialize};
 
@@ -31,9 +33,25 @@ pub struct LogBooks {
     /// In ascending order of period.
     pub shares: Vec<BookedShare>,
     pub sessions: Vec<BookedSession>,
+    /// By sequence number. A host's file has them in a frame of their own.
+    #[serde(skip)]
+    pub stated_rates: BTreeMap<u32, StatedRate>,
+}
+
+/// The own rate of a sale's host, where the public records cannot give it: they select sales by date, and a host's
+/// tenure consists of entries.
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub struct StatedRate {
+    pub payout_minor_per_kwh: Option<u32>,
+    /// Whether the sale is booked at another rate, which the office has found after the close.
+    pub is_corrected: bool,
 }
 
 impl LogBooks {
+    pub fn new(charger: ChargerId) -> Self {
+        Self { charger, shares: Vec::new(), sessions: Vec::new(), stated_rates: BTreeMap::new() }
+    }
+
     pub fn list_signed_lengths(&self) -> impl Iterator<Item = u32> {
         self.shares.iter().filter_map(|share| Some(share.signed.as_ref()?.0.length))
     }

@@ -11,7 +11,7 @@ mod report;
 mod scanner;
 
 pub use audit::Audit;
-pub use books::{BookedClose, BookedSession, BookedShare, Books, ClosedPeriod, LogBooks};
+pub use books::{BookedClose, BookedSession, BookedShare, Books, ClosedPeriod, LogBooks, StatedRate};
 pub use close::{BaseRate, Figures, PeriodClose, Share};
 pub use merkle_tree::{MerklePath, MerkleTree};
 pub use report::{AuditReport, Item, ItemKind, PeriodSummary, VerifiedPayout};

@@ -91,7 +91,9 @@ impl<'c, 'a> LogCheck<'c, 'a> {
         for ((kind, index), (mut item, thousandths)) in std::mem::take(&mut self.items) {
             item.amount_minor = thousandths.map(round_to_minor);
             // The close has signed a total that these sessions' rates do not give.
-            if kind == ItemKind::UnscheduledRate && index.is_some_and(|index| !self.has_expected_total(index)) {
+            if matches!(kind, ItemKind::UnscheduledRate | ItemKind::HostRate | ItemKind::CorrectedRate)
+                && index.is_some_and(|index| !self.has_expected_total(index))
+            {
                 item.kind = ItemKind::WrongRate;
             }
             self.audit.report.push_item(item);
@@ -243,6 +245,32 @@ impl<'c, 'a> LogCheck<'c, 'a> {
         signed.unwrap_or(0)
     }
 
+    /// Lists what the session earns more than at the published rate, or after a correction more than at its host's.
+    /// Returns whether the office has stated a rate that accounts for the booked one.
+    fn check_stated_rate(&mut self, session: &BookedSession, signed_terms: SaleTerms, base_rate: u32) -> bool {
+        let (booked_terms, stated) = (session.terms, self.log.stated_rates.get(&session.sequence));
+        let apply_rate = |host_payout_minor_per_kwh| SaleTerms { host_payout_minor_per_kwh, ..signed_terms };
+        let (kind, expected_terms, source) = match stated {
+            _ if apply_rate(booked_terms.host_payout_minor_per_kwh) != booked_terms => return false,
+            Some(stated) if stated.is_corrected => {
+                (ItemKind::CorrectedRate, apply_rate(stated.payout_minor_per_kwh), "its host's rate gives")
+            }
+            Some(stated) if apply_rate(stated.payout_minor_per_kwh) == booked_terms && booked_terms != signed_terms => {
+                (ItemKind::HostRate, signed_terms, "the records for its charger and date give")
+            }
+            _ => return false,
+        };
+        let debit_wh = session.paid_wh.saturating_sub(session.close.map_or(0, |close| close.returned_wh));
+        let [booked_thousandths, expected_thousandths] = [&booked_terms, &expected_terms]
+            .map(|terms| i128::from(compute_host_earnings(debit_wh, terms, base_rate).payout_thousandths));
+        let thousandths = self.add_entry(kind, session.share_index, session.sequence, || {
+            let [booked, expected] = [&booked_terms, &expected_terms].map(describe_terms);
+            format!("it is booked with {booked}, but {source} {expected}")
+        });
+        *thousandths.get_or_insert(0) += booked_thousandths - expected_thousandths;
+        true
+    }
+
     /// Returns the terms that the office's signed records give the sale.
     fn check_terms(&mut self, session: &BookedSession, sale: &Sale, signed_terms: SaleTerms) -> SaleTerms {
         if session.terms == signed_terms {
@@ -264,7 +292,10 @@ impl<'c, 'a> LogCheck<'c, 'a> {
         let &BookedSession { sequence, share_index: index, close, .. } = session;
         let (sale, base_rate) = (self.compare_with_log(session), self.check_base_rate(session));
         let terms = match &sale {
-            Some(sale) => self.check_terms(session, sale, resolve_terms(sale.rate_id, sale.start_time)),
+            Some(sale) => match resolve_terms(sale.rate_id, sale.start_time) {
+                signed_terms if self.check_stated_rate(session, signed_terms, base_rate) => session.terms,
+                signed_terms => self.check_terms(session, sale, signed_terms),
+            },
             None => session.terms,
         };
         let (paid_wh, start_time) =

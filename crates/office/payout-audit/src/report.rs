@@ -27,6 +27,8 @@ pub enum ItemKind {
     Handover,
     OtherHostSale,
     UnscheduledRate,
+    HostRate,
+    CorrectedRate,
     Correction,
     Withheld,
     Released,

@@ -17,6 +17,7 @@ mod progress;
 mod recovery;
 mod reports;
 
+pub use accounting::closed_host_rates::ClosedHostRates;
 pub use accounting::compensations::{
     CompensationSummary, Compensations, MakeGoodOutcome, format_doubt_reference, format_next_doubt_reference,
 };
@@ -24,8 +25,9 @@ pub use accounting::delivery::{COLLECTION_TIMEOUT_S, Deliveries};
 pub use accounting::disputes::{Dispute, DisputeError, DisputedForgiveness, Disputes, SessionKey};
 pub use accounting::forgiven_debts::{ForgivenDebt, ForgivenDebts};
 pub use accounting::grants::{Grant, Grants, OwedGrant};
+pub use accounting::host_rates::HostRates;
+pub use accounting::host_schedules::{RateSchedule, compute_host_key};
 pub use accounting::host_statement::{HostStatement, HostStatements, Organization, PayoutCorrection, StatementSummary};
-pub use accounting::host_timelines::HostTimelines;
 pub use accounting::hosts::{HostChange, HostError};
 pub use accounting::journal::{Account, AccountBalance, Journal};
 pub use accounting::money::{Currency, Prices, Tariff, TariffRow, TariffState, format_decimal};

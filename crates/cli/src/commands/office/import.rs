@@ -73,6 +73,9 @@ pub fn describe_import(client: &Client, summary: &ImportSummary) -> anyhow::Resu
     for (charger, position) in &summary.positions {
         text += &format!("\n{charger} has a new position: {position}");
     }
+    for payee in &summary.renamed_payees {
+        text += &format!("\n{payee} is a corrected name, and keeps that host's own rate and VAT number");
+    }
     for (payee, vat_number) in &summary.kept_vat_numbers {
         text += &format!("\n{payee} keeps the VAT number {vat_number}. To remove it, set vat_number to none");
     }

@@ -86,6 +86,9 @@ fn render_host_changes(view: &View, summary: &ImportSummary) -> Markup {
                 }
             }
         }
+        @for payee in &summary.renamed_payees {
+            p.notice { (payee) " is a corrected name, and keeps that host’s own rate and VAT number." }
+        }
         @for (payee, vat_number) in &summary.kept_vat_numbers {
             p.notice { (payee) " keeps the VAT number " (vat_number) ". To remove it, enter “none”." }
         }

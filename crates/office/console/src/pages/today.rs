@@ -198,7 +198,7 @@ impl TaskList<'_> {
                 AlarmKind::ValidatorsWeakened | AlarmKind::ValidatorsOverdue | AlarmKind::ToleranceReduced => {
                     "/validators"
                 }
-                AlarmKind::DoubtfulHandover | AlarmKind::MisdatedSales => {
+                AlarmKind::DoubtfulHandover | AlarmKind::DoubtfulHostRate | AlarmKind::MisdatedSales => {
                     &crate::widgets::format_charger_url(&alarms[0].subject)
                 }
             };

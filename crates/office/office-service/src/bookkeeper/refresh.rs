@@ -48,8 +48,7 @@ impl Bookkeeper {
         self.store_records(time)?;
         self.refresh_chargers(time)?;
         Tenures::new(&self.treasury).apply_records(&self.office)?;
-        cowbridge_treasury::SaleTermIndex::new(&self.treasury)
-            .apply_host_payouts(self.office.get_node().get_replica().get_directory(), time)?;
+        cowbridge_treasury::HostRates::new(&self.treasury).update_rates(&self.office, time)?;
         Payouts::new(&self.treasury).withhold_unpaid_payouts(time)?;
         self.store_late_entries()?;
         cowbridge_treasury::MisdatedSales::new(&self.treasury).check_late_sales(&self.office, time)?;
@@ -70,6 +69,10 @@ impl Bookkeeper {
     /// The last stage, which follows the sessions.
     pub(super) fn finish_refresh(&mut self, LateAmounts { debts_wh, surplus }: LateAmounts, time: i64) -> Result<()> {
         Tenures::new(&self.treasury).mark_doubtful_estimates()?;
+        if self.require_all_records().is_ok() {
+            let directory = self.office.get_node().get_replica().get_directory();
+            cowbridge_treasury::ClosedHostRates::new(&self.treasury).correct_closed_rates(directory, time)?;
+        }
         SessionIndex::new(&self.treasury).book_late_debts(debts_wh, time)?;
         surplus.map_or(Ok(()), |surplus| self.store_surplus_credit(surplus))?;
         ForgivenDebts::new(&self.treasury).book_forgiven_debts(time)?;

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use cowbridge_node::Replica;
 use cowbridge_payout_audit::{Audit, AuditReport, Books, LogBooks, LogScan, LogScanner};
+use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{ChargerId, Directory};
 use cowbridge_runtime::{FrameReader, write_header, write_output_file, write_value};
 use cowbridge_treasury::{AuditedBooks, ProgressTracker, Treasury};
@@ -14,9 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Query;
 
-/// The frames are a [`Books`], a `Some(LogBooks)` per log, and `None`.
+/// The frames are a [`Books`], a `Some(LogBooks)` per log, and `None`. In version 2, each log's `stated_rates` follow it.
 const KIND: &str = "payouts";
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 
 #[derive(Deserialize, Serialize)]
 pub struct HostFileSummary {
@@ -36,14 +37,19 @@ fn write_host_file(
     output: &mut dyn Write,
     progress: &ProgressTracker,
 ) -> io::Result<HostFileSummary> {
-    write_header(output, KIND, VERSION)?;
+    // A charger of release 0.5.0 reads only version 1.
+    let has_stated_rates = books.has_stated_rates().map_err(io::Error::other)?;
+    write_header(output, KIND, if has_stated_rates { VERSION } else { 1 })?;
     write_value(output, &books.books)?;
     let (chargers, mut session_count) = (books.list_chargers(), 0);
     for (index, &charger) in chargers.iter().enumerate() {
         progress.set_progress("writing logs", index as u64, chargers.len() as u64);
         let log = books.read_log(charger).map_err(io::Error::other)?;
         session_count += log.sessions.len();
-        write_value(output, &Some(log))?;
+        write_value(output, &Some(&log))?;
+        if has_stated_rates {
+            write_value(output, &log.stated_rates)?;
+        }
     }
     write_value(output, &None::<LogBooks>)?;
     Ok(HostFileSummary { period_count: books.books.periods.len(), log_count: chargers.len(), session_count })
@@ -117,14 +123,17 @@ pub fn audit_host_file(
     let is_same_network = |replica: &&Replica| replica.get_directory().get_network() == directory.get_network();
     ensure!(chargers.iter().all(is_same_network), "the chargers and the roster belong to different cooperatives");
     let mut reader = FrameReader::open(path, KIND, VERSION)?;
-    let books: Books = reader.read_value()?;
+    let (version, books): (_, Books) = reader.read_versioned(|version, payload| Ok((version, decode(payload)?)))?;
     let payee = books.payee.as_ref().with_context(|| format!("{} names no payee", path.display()))?;
     let mut audit = Audit::new(directory, &books);
     other_books.iter().for_each(|other| audit.compare_closes(other));
     let list_own_logs =
         |&replica: &&Replica| Vec::from_iter(replica.list_log_ids().filter(|&log| is_own_log(replica, log)));
     let (own_logs, mut checked_logs) = (BTreeSet::from_iter(chargers.iter().flat_map(list_own_logs)), BTreeSet::new());
-    while let Some(log) = reader.read_value::<Option<LogBooks>>()? {
+    while let Some(mut log) = reader.read_value::<Option<LogBooks>>()? {
+        if version >= 2 {
+            log.stated_rates = reader.read_value()?;
+        }
         let is_valid = log.shares.is_sorted_by_key(|share| share.period)
             && log.shares.iter().all(|share| share.recipient.as_ref() == Some(payee));
         ensure!(is_valid && checked_logs.insert(log.charger), "{} has an invalid log={}", path.display(), log.charger);
@@ -132,7 +141,7 @@ pub fn audit_host_file(
         audit.check_log(&log, scan_log(chargers, &log).as_ref());
     }
     for &charger in own_logs.difference(&checked_logs) {
-        let log = LogBooks { charger, shares: Vec::new(), sessions: Vec::new() };
+        let log = LogBooks::new(charger);
         audit.check_log(&log, scan_log(chargers, &log).as_ref());
     }
     Ok(audit.finish_report())

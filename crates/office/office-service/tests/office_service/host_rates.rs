@@ -8,7 +8,6 @@ use cowbridge_office_service::prices::{SetPrice, WithdrawPrice};
 use cowbridge_office_service::retirement::{AcceptAuthorizedSales, ListLateSales};
 use cowbridge_office_service::tariffs::{AssignTariff, ImportTariffs, SetTariff, WithdrawTariff};
 use cowbridge_office_service::validators::SetAutomaticPlans;
-use cowbridge_office_service::{Actor, Execute};
 use cowbridge_payout_audit::ItemKind;
 use cowbridge_treasury::DAY_S;
 
@@ -18,7 +17,7 @@ use crate::payout_audit::{assert_audits_pass, audit_at_charger, export_host_file
 use crate::retirements::schedule_retirement;
 use crate::tariffs::{
     build_assignment, build_host_rate, build_tariff, charge_car, create_priced_cooperative, list_host_rates,
-    list_payouts,
+    list_payouts, start_session,
 };
 
 /// The host of C0, which has the base price of 0.40.
@@ -121,8 +120,6 @@ fn corrected_host_gets_their_own_rate_for_earlier_sales() {
             charge_car(&mut cooperative, 2_000, 3_000);
             cooperative.spread_updates();
             let expected = match payee {
-                // A plain handover has ended the rate.
-                "Dairy" if is_host_already => vec![(payee.into(), 13_000, 11 * rate + 2 * 45)],
                 "Dairy" => vec![(payee.into(), 13_000, 13 * rate)],
                 _ => vec![("Dairy".into(), 1_000, 25), (payee.into(), 12_000, 12 * rate)],
             };
@@ -216,15 +213,16 @@ fn reading_gives_a_sale_that_is_booked_later_the_rate_of_its_host() {
 }
 
 #[test]
-fn close_corrects_the_rates_of_a_reading_and_the_audit_passes_once_they_reach_the_charger() {
+fn close_has_the_rates_of_a_reading_and_the_audit_lists_them() {
     let mut cooperative = hand_over_before_booking("Member host 1", true);
     carry_sales(&mut cooperative);
-    // `Cooperative::call` would require the audit to pass at once.
-    cooperative.service.as_ref().unwrap().call(Actor::Shell, ClosePeriod::default()).unwrap();
+    cooperative.call(ClosePeriod::default());
     let expected = [("Dairy".into(), 1_000, 25), (OTHER_HOST.into(), 10_000, 100), ("Member host 1".into(), 2_000, 40)];
     assert_eq!(list_payouts(&cooperative, Some(1)), expected);
     let report = audit_at_charger(&cooperative, &export_host_file(&cooperative, "Member host 1"), &[]);
-    assert!(list_kinds(&report.discrepancies).contains(&ItemKind::WrongRate), "{:#?}", report.discrepancies);
+    assert_eq!(list_kinds(&report.discrepancies), []);
+    let item = report.assertions.iter().find(|item| item.kind == ItemKind::HostRate).unwrap();
+    assert_eq!((item.entry_count, item.amount_minor), (1, Some(20)));
     cooperative.spread_updates();
     assert_audits_pass(&cooperative);
 }
@@ -245,4 +243,24 @@ fn undecided_late_sale_gets_the_rate_of_the_corrected_host() {
     correct_host(&cooperative, "Member host 1");
     cooperative.call(AcceptAuthorizedSales);
     assert_eq!(list_payouts(&cooperative, None), [("Dairy".into(), 1_000, 25), ("Member host 1".into(), 10_000, 200)]);
+}
+
+#[test]
+fn handover_between_two_sales_of_one_minute_gives_each_its_hosts_rate() {
+    let [control, payable_minor] = [60, 0].map(|interval_s| {
+        let mut cooperative = create_mistaken_cooperative();
+        let start_time = cooperative.advance_time(0);
+        let first_sequence = start_session(&mut cooperative, 10_000, 15_000);
+        let first_entry = read_next_entry(&cooperative);
+        // Each contact advances the clock by a minute.
+        cooperative.advance_time(start_time + interval_s - cooperative.advance_time(0));
+        charge_car(&mut cooperative, 2_000, 3_000);
+        cooperative.close_session(5, first_sequence, 10_000);
+        cooperative.advance_time(600);
+        set_host_at(&cooperative, "Member host 1", first_entry);
+        cooperative.spread_updates();
+        list_payouts(&cooperative, None).into_iter().find(|(payee, ..)| payee == OTHER_HOST).unwrap().2
+    });
+    assert_eq!(control, 100, "control");
+    assert_eq!(payable_minor, 100, "the former host gets their own rate");
 }

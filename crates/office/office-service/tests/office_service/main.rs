@@ -18,6 +18,8 @@ mod enrollment;
 mod forgiveness;
 mod host_change_positions;
 mod host_changes;
+mod host_identities;
+mod host_rate_histories;
 mod host_rates;
 mod imports;
 mod known_issues;

@@ -42,6 +42,15 @@ pub enum HostError {
     ClosedSale { first_entry: u32, sequence: u32 },
     #[error("first_entry={first_entry} is out of order: the tenure of {payee:?} ends before entry {end_sequence}")]
     OutOfOrder { first_entry: u32, payee: String, end_sequence: u32 },
+    #[error(
+        "payee={payee:?} may be a corrected name of former_payee={former_payee:?}, and keep that host's own rate and VAT \
+         number, or another host; import the row with the column is_renamed, as yes or no"
+    )]
+    AmbiguousRename { former_payee: String, payee: String },
+    #[error("payee={0:?} has is_renamed=yes, but has not taken any earnings of that charger; set takes_earnings too")]
+    NothingRenamed(String),
+    #[error("payee={0:?} has both is_renamed=yes and is_renamed=no for one former host")]
+    ConflictingRename(String),
 }
 
 #[derive(Clone, Copy)]
@@ -113,7 +122,8 @@ impl<'a> Hosts<'a> {
         time: i64,
     ) -> Result<Vec<HostChange>> {
         let (payee, takes_earnings) = (&change.payee, change.earnings_payee == change.payee);
-        let sql = "SELECT charger, payee FROM chargers JOIN sites USING (name) WHERE name = ? || '#' || charger";
+        let sql = "SELECT charger, payee FROM chargers JOIN sites USING (name)
+                   WHERE name != ?1 AND charger IN (SELECT charger FROM original_names WHERE name = ?1)";
         let mut changes = Vec::new();
         for (log, host) in self.treasury.query_rows::<(ChargerId, String)>(sql, [&change.charger])? {
             let last_tenure = Tenures::new(self.treasury).list_tenures(log)?.pop().filter(|_| host == *payee);
@@ -189,7 +199,7 @@ impl<'a> Hosts<'a> {
     }
 
     /// `hosts` are the former hosts of the session's charger, oldest first. Returns `None` for the current one.
-    fn find_payee(self, hosts: &[Tenure], session: &Session, is_late_close: bool) -> Result<Option<String>> {
+    pub fn find_payee(self, hosts: &[Tenure], session: &Session, is_late_close: bool) -> Result<Option<String>> {
         if hosts.is_empty() {
             return Ok(None);
         }

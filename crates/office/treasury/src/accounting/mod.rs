@@ -2,16 +2,20 @@
 
 #[cfg(test)]
 mod arrival_orders;
+pub(crate) mod closed_host_rates;
 pub(crate) mod compensations;
 pub(crate) mod delivery;
 pub(crate) mod disputes;
 pub(crate) mod forgiven_debts;
 pub(crate) mod grants;
+pub(crate) mod host_rates;
+pub(crate) mod host_renames;
+pub(crate) mod host_schedules;
 pub(crate) mod host_statement;
-pub(crate) mod host_timelines;
 pub(crate) mod hosts;
 pub(crate) mod inflows;
 pub(crate) mod journal;
+pub(crate) mod legacy_host_rates;
 pub(crate) mod money;
 pub(crate) mod opening;
 pub(crate) mod payment_import;

@@ -1,12 +1,11 @@
 //! Books what tariffs and hosts' own rates change about the energy and the payout of sessions.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::BTreeMap;
 
-use cowbridge_protocol::{ChargerId, Directory, Rate, RecordNumber, SaleTerms, compute_host_earnings};
+use cowbridge_protocol::{ChargerId, Rate, SaleTerms, compute_host_earnings};
 
-use crate::accounting::hosts::Hosts;
 use crate::accounting::sales::Session;
-use crate::{DAY_S, Payouts, Result, Treasury};
+use crate::{Result, Treasury};
 
 /// What a sale adds to the energy and the payout that it would have at the base price.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -70,7 +69,7 @@ impl<'a> SaleTermIndex<'a> {
         if *terms == SaleTerms::default() { Ok(()) } else { self.replace_terms(charger, sequence, terms) }
     }
 
-    fn replace_terms(self, charger: ChargerId, sequence: u32, terms: &SaleTerms) -> Result<()> {
+    pub(crate) fn replace_terms(self, charger: ChargerId, sequence: u32, terms: &SaleTerms) -> Result<()> {
         let (price, base) = terms.rate.map(|rate| (rate.price_minor_per_kwh, rate.base_minor_per_kwh)).unzip();
         let row = (charger, sequence, price, base, terms.tariff_payout_minor_per_kwh, terms.host_payout_minor_per_kwh);
         self.treasury.execute("REPLACE INTO sale_terms VALUES (?, ?, ?, ?, ?, ?)", row).map(drop)
@@ -139,58 +138,27 @@ impl<'a> SaleTermIndex<'a> {
         Ok([totals, stored])
     }
 
-    /// Gives the open period's sessions, and the late sales that are not booked, the hosts' rates that have been signed or
-    /// have come back since they were stored.
-    pub fn apply_host_payouts(self, directory: &Directory, time: i64) -> Result<()> {
-        let applied: Vec<RecordNumber> = self.treasury.query_rows("SELECT * FROM host_payout_records", [])?;
-        let (applied, mut start_times) = (HashSet::<RecordNumber>::from_iter(applied), BTreeSet::new());
-        for (record, payouts) in directory.get_tariffs().list_host_payouts().filter(|it| !applied.contains(&it.0)) {
-            self.treasury.execute("INSERT INTO host_payout_records VALUES (?)", [record])?;
-            start_times.insert(payouts.start_time);
+    /// Each of `changes` is a session of the open period whose terms have been replaced, with its former terms.
+    pub(crate) fn book_changed_terms(self, changes: &[(Session, SaleTerms)]) -> Result<()> {
+        let mut totals = TariffTotals::new();
+        for (session, old_terms) in changes {
+            self.add_session(&mut totals, session, false)?;
+            let total = totals.entry((session.charger, session.tariff)).or_default();
+            total.add_amounts(TariffAmounts::from_session(session, old_terms, false), -1);
         }
-        let Some(&start_time) = start_times.first() else { return Ok(()) };
-        for (charger, _) in directory.list_chargers() {
-            let tariffs = directory.get_charger_tariffs(charger);
-            if tariffs.list_host_payouts().is_empty() {
-                continue;
-            }
-            // The subquery ends the search at the last session that is clearly earlier.
-            let sql = "SELECT * FROM sessions NOT INDEXED WHERE charger = ?1 AND period IN open_period AND sequence > coalesce((
-                           SELECT sequence FROM sessions NOT INDEXED WHERE charger = ?1 AND start_time < ?2
-                           ORDER BY sequence DESC LIMIT 1), -1)";
-            let (resolve_terms, mut totals) = (tariffs.resolve_terms(), TariffTotals::new());
-            for session in self.treasury.query_rows::<Session>(sql, (charger, start_time - DAY_S))? {
-                let old_terms = self.load_terms(&session)?;
-                let host_payout_minor_per_kwh = resolve_terms(None, session.start_time).host_payout_minor_per_kwh;
-                let terms = SaleTerms { host_payout_minor_per_kwh, ..old_terms };
-                if terms != old_terms {
-                    self.replace_terms(charger, session.sequence, &terms)?;
-                    let total = totals.entry((charger, session.tariff)).or_default();
-                    total.add_amounts(TariffAmounts::from_session(&session, &terms, false), 1);
-                    total.add_amounts(TariffAmounts::from_session(&session, &old_terms, false), -1);
-                }
-            }
-            let sql = "SELECT *, 0 AS tariff FROM late_sales AS late WHERE charger = ?1
-                       AND NOT EXISTS (SELECT 1 FROM sessions WHERE charger = ?1 AND sequence = late.sequence)";
-            for sale in self.treasury.query_rows::<Session>(sql, [charger])? {
-                let host_payout_minor_per_kwh = resolve_terms(None, sale.start_time).host_payout_minor_per_kwh;
-                self.replace_terms(
-                    charger,
-                    sale.sequence,
-                    &SaleTerms { host_payout_minor_per_kwh, ..self.load_terms(&sale)? },
-                )?;
-            }
-            if !totals.is_empty() {
-                self.store_totals(totals)?;
-                Hosts::new(self.treasury).reattribute_sales(charger)?;
-            }
-        }
-        Payouts::new(self.treasury).accrue_payouts(time)
+        self.store_totals(totals)
     }
 
     /// Returns the current host of each charger that has one.
     pub fn list_hosts(self) -> Result<BTreeMap<ChargerId, String>> {
-        let sql = "SELECT charger, payee FROM chargers JOIN sites USING (name) WHERE payee NOT NULL";
-        Ok(self.treasury.query_rows(sql, [])?.into_iter().collect())
+        Ok(self.list_hosts_by_start()?.into_iter().collect())
+    }
+
+    /// Like [`Self::list_hosts`], in the order in which the hosts got the chargers.
+    pub fn list_hosts_by_start(self) -> Result<Vec<(ChargerId, String)>> {
+        let sql =
+            "SELECT charger, sites.payee FROM chargers JOIN sites USING (name) LEFT JOIN former_hosts USING (charger)
+                   WHERE sites.payee NOT NULL GROUP BY charger ORDER BY max(handover_time), charger";
+        self.treasury.query_rows(sql, [])
     }
 }

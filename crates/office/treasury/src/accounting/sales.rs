@@ -284,6 +284,7 @@ impl<'a> Sales<'a> {
     /// Call [`crate::Payouts::accrue_payouts`] afterwards.
     pub fn book_sales(self, sessions: &[Session], late_closes: &[Session], time: i64) -> Result<()> {
         crate::Tenures::new(self.treasury).estimate_positions(sessions, time)?;
+        crate::HostRates::new(self.treasury).rate_new_sales(sessions)?;
         Hosts::new(self.treasury).attribute_sales(sessions, late_closes)?;
         self.value_sales(sessions, late_closes, time)?;
         crate::SaleTermIndex::new(self.treasury).book_sales(sessions, late_closes)

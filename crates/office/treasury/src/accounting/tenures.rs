@@ -12,7 +12,7 @@ use crate::accounting::sales::Session;
 use crate::{Result, Treasury};
 
 /// A session's start time is rounded down to this.
-pub(super) const START_TIME_RESOLUTION_S: i64 = 60;
+const START_TIME_RESOLUTION_S: i64 = 60;
 /// A charger whose sessions are final at the office within this time has a direct connection to it.
 const MAX_DIRECT_LATENCY_S: i64 = 600;
 
@@ -186,8 +186,12 @@ impl<'a> Tenures<'a> {
         Ok(None)
     }
 
-    /// Returns whether the event is new. `time` is that of the office's clock, which `event.time` may exceed.
+    /// Returns whether the event is a new one of `charger`.
+    /// `time` is that of the office's clock, which `event.time` may exceed.
     fn insert_event(self, charger: ChargerId, event: &HostEvent, time: i64) -> Result<bool> {
+        if matches!(event.kind, HostEventKind::Rate { .. } | HostEventKind::Rename { .. }) {
+            return crate::HostRates::new(self.treasury).insert_event(event, false).map(|()| false);
+        }
         let row = (charger, event.time, serde_json::to_string(&event.kind)?);
         if self.treasury.execute("INSERT OR IGNORE INTO host_events VALUES (?, ?, ?)", row)? == 0 {
             return Ok(false);
@@ -200,7 +204,10 @@ impl<'a> Tenures<'a> {
                 let sql = "UPDATE former_host_earnings SET payee = ? WHERE period IN open_period AND charger = ? AND payee = ?";
                 self.treasury.execute(sql, (payee, charger, former_payee))?;
             }
-            HostEventKind::Position { .. } | HostEventKind::PayoutCorrection { .. } => {}
+            HostEventKind::Position { .. }
+            | HostEventKind::PayoutCorrection { .. }
+            | HostEventKind::Rate { .. }
+            | HostEventKind::Rename { .. } => {}
         }
         Ok(true)
     }
@@ -287,6 +294,9 @@ impl<'a> Tenures<'a> {
             [charger],
         )?;
         self.attribute_corrections(charger, &events)?;
+        crate::HostRates::new(self.treasury).rate_open_sales(charger, i64::MIN)?;
+        // Makes `HostRates::update_rates` accrue the payouts.
+        self.treasury.execute("DELETE FROM rated_hosts WHERE charger = ?", [charger])?;
         Hosts::new(self.treasury).reattribute_sales(charger)
     }
 

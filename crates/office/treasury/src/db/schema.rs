@@ -46,8 +46,11 @@ pub(crate) const VERSION_5_FILES: &[&str] = &[
 ];
 
 /// One file for each topic. Each alters tables of version 5 and converts their rows.
-pub(crate) const VERSION_6_FILES: &[&str] =
-    &[include_str!("schema/version_6/inflows.sql"), include_str!("schema/version_6/sale_dates.sql")];
+pub(crate) const VERSION_6_FILES: &[&str] = &[
+    include_str!("schema/version_6/inflows.sql"),
+    include_str!("schema/version_6/sale_dates.sql"),
+    include_str!("schema/version_6/host_rates.sql"),
+];
 
 /// Triggers refuse to update or delete their rows.
 pub(crate) const APPEND_ONLY_TABLES: &[&str] = &[

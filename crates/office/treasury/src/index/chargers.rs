@@ -55,8 +55,12 @@ impl<'a> ChargerIndex<'a> {
             if directory.is_abandoned(charger) {
                 // Its name passes to the successor log, which numbers its own sessions.
                 let sql = "UPDATE disputes SET charger = ?2
-                           WHERE charger = (SELECT name FROM chargers WHERE charger = ?1 AND name != ?2)";
+                           WHERE charger = (SELECT name FROM chargers WHERE charger = ?1 AND name != ?2)
+                           AND (SELECT count(*) FROM chargers WHERE name = disputes.charger) = 1";
                 self.treasury.execute(sql, (charger, &info.name))?;
+            }
+            if let Some(name) = directory.find_original_name(charger) {
+                self.treasury.execute("INSERT OR IGNORE INTO original_names VALUES (?, ?)", (charger, name))?;
             }
             let proof = node
                 .find_conviction(charger)
@@ -95,14 +99,13 @@ impl<'a> ChargerIndex<'a> {
         LedgerFacts::new(self.treasury).store_facts(office)
     }
 
-    /// Gives each charger `NAME#INDEX` without a site that of `NAME`, whose enrolment has repeated its own.
+    /// Gives each charger `NAME#INDEX` without a site that of the charger that has its original name.
     pub(crate) fn copy_sites(self) -> Result<()> {
         let sql = "INSERT OR IGNORE INTO sites
                    SELECT chargers.name, payee, address, city, postal_code, evse_id, connector_standard, connector_format,
                           connector_power_type
-                   FROM chargers CROSS JOIN sites
-                   ON sites.name = substr(chargers.name, 1, length(chargers.name) - length('#' || charger))
-                   WHERE chargers.name LIKE '%#' || charger";
+                   FROM original_names AS original CROSS JOIN chargers USING (charger)
+                   CROSS JOIN sites ON sites.name = original.name";
         self.treasury.execute(sql, []).map(drop)
     }
 }

@@ -1,6 +1,6 @@
 //! CSV imports of members and sites. A file is imported entirely or not at all, and importing it twice changes nothing.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
 use cowbridge_office::{HostEvent, normalize_identifier, normalize_text};
@@ -10,6 +10,7 @@ use cowbridge_tables::{Cell, Row, Table, TableError};
 use rusqlite::params_from_iter;
 use serde::{Deserialize, Serialize};
 
+use crate::accounting::host_renames::HostRenames;
 use crate::accounting::hosts::{HostChange, HostRow, Hosts};
 use crate::{ChargerIndex, HostStatements, Languages, Periods, Result, Treasury, TreasuryError};
 
@@ -53,6 +54,9 @@ pub struct ImportSummary {
     /// For sites: what the office must sign.
     #[serde(skip)]
     pub host_events: BTreeMap<ChargerId, Vec<HostEvent>>,
+    /// For sites: the corrected names under which hosts keep their own rate or VAT number.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub renamed_payees: BTreeSet<String>,
     /// For sites: the stored VAT number of each payee whose cells of `vat_number` are all empty.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub kept_vat_numbers: BTreeMap<String, String>,
@@ -148,7 +152,7 @@ impl<'a> CsvImporter<'a> {
     /// `none` removes the payee's.
     pub fn import_sites(self, path: &Path, bytes: &[u8], time: i64) -> Result<ImportSummary> {
         let (mut host_changes, mut vat_cells, mut positions) = (Vec::new(), VatCells::new(), BTreeMap::new());
-        let mut host_events = BTreeMap::new();
+        let (mut host_events, mut rename_answers) = (BTreeMap::new(), BTreeMap::new());
         let table = Table::decode(path, bytes, &["charger_id", "payee"])?;
         let mut summary = self.import_rows(&table, |row| {
             let name_cell = row.get_cell("charger_id");
@@ -158,6 +162,8 @@ impl<'a> CsvImporter<'a> {
             };
             let payee = parse_text(row.get_cell("payee"), MAX_NAME_LENGTH)?;
             let host_change = self.import_host(row, charger, &payee, host_events.entry(charger).or_default(), time)?;
+            let answer = row.get_cell("is_renamed").parse_optional(|cell| parse_choice(cell, &["YES", "NO"]))?;
+            rename_answers.extend(answer.map(|answer| (charger, (payee.clone(), answer == "YES"))));
             let position = self.import_position(row, &name)?;
             let is_changed =
                 self.import_vat_number(row, &payee, &mut vat_cells)? | position.is_some() | host_change.is_some();
@@ -179,16 +185,26 @@ impl<'a> CsvImporter<'a> {
                 .execute("REPLACE INTO sites VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", params_from_iter(&values))?;
             Ok((name, is_changed || stored.is_none_or(|stored| values != stored)))
         })?;
-        for (payee, _) in vat_cells.into_iter().filter(|(_, cell)| cell.is_none() && table.has_column("vat_number")) {
-            let sql = "SELECT payee, vat_number FROM host_vat_numbers WHERE payee = ?";
-            summary.kept_vat_numbers.extend(self.treasury.find_row::<(String, String)>(sql, [payee])?);
-        }
         for index in 0..host_changes.len() {
             let changes =
                 Hosts::new(self.treasury).change_abandoned_logs(&host_changes[index], &mut host_events, time)?;
             host_changes.extend(changes);
         }
         host_events.retain(|_, events| !events.is_empty());
+        summary.renamed_payees = HostRenames::new(self.treasury).rename_hosts(&host_events, &rename_answers, time)?;
+        for (payee, cell) in vat_cells {
+            match cell {
+                // A renaming has copied the number after the row has removed it.
+                Some((_, None)) => {
+                    _ = self.treasury.execute("DELETE FROM host_vat_numbers WHERE payee = ?", [payee])?
+                }
+                None if table.has_column("vat_number") => {
+                    let sql = "SELECT payee, vat_number FROM host_vat_numbers WHERE payee = ?";
+                    summary.kept_vat_numbers.extend(self.treasury.find_row::<(String, String)>(sql, [payee])?);
+                }
+                _ => {}
+            }
+        }
         ChargerIndex::new(self.treasury).copy_sites()?;
         Periods::new(self.treasury).freeze_locations()?;
         HostStatements::new(self.treasury).issue_late_host_statements(time)?;

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use crate::accounting::hosts::Hosts;
 use crate::accounting::period_closes::PayoutRow;
 use crate::accounting::sales::Session;
-use crate::{Currency, PeriodCloses, Prices, Result, SaleTermIndex, Tenures, Treasury};
+use crate::{ClosedHostRates, Currency, PeriodCloses, Prices, Result, SaleTermIndex, Tenures, Treasury};
 
 #[derive(Default)]
 struct ShareRow {
@@ -128,6 +128,11 @@ impl<'a> AuditedBooks<'a> {
         self.books.payee.is_none() || self.books.payee == row.booked.recipient
     }
 
+    /// Returns whether any log can have [`LogBooks::stated_rates`].
+    pub fn has_stated_rates(&self) -> Result<bool> {
+        ClosedHostRates::new(self.treasury).has_stated_rates()
+    }
+
     /// Returns the logs with a payout, in ascending order.
     pub fn list_chargers(&self) -> Vec<ChargerId> {
         let logs = self.shares.iter().filter(|(_, rows)| rows.values().any(|row| self.is_included(row)));
@@ -135,7 +140,8 @@ impl<'a> AuditedBooks<'a> {
     }
 
     pub fn read_log(&self, charger: ChargerId) -> Result<LogBooks> {
-        let mut log = LogBooks { charger, shares: Vec::new(), sessions: Vec::new() };
+        let mut log = LogBooks::new(charger);
+        let mut stated_rates = ClosedHostRates::new(self.treasury).list_stated_rates(charger)?;
         // Each row with its index in `log.shares`.
         let mut rows_by_period = BTreeMap::<u32, Vec<(&ShareRow, Option<usize>)>>::new();
         let rows = Vec::from_iter(self.shares.get(&charger).into_iter().flat_map(BTreeMap::values));
@@ -168,6 +174,7 @@ impl<'a> AuditedBooks<'a> {
             if self.books.payee.is_none() || share_index.or(close.and_then(|close| close.share_index)).is_some() {
                 let Session { sequence, start_time, paid_wh, tariff: base_rate_id, .. } = session;
                 let terms = SaleTermIndex::new(self.treasury).load_terms(&session)?;
+                log.stated_rates.extend(stated_rates.remove_entry(&sequence));
                 log.sessions.push(BookedSession {
                     sequence,
                     start_time,

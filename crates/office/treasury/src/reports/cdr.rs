@@ -54,7 +54,7 @@ impl Site {
         let mut location = json!({
             "id": self.charger.to_string(),
             // The abandonment of a log adds this suffix, and must not change its records.
-            "name": self.name.strip_suffix(&format!("#{}", self.charger)).unwrap_or(&self.name),
+            "name": self.name.trim_end_matches(&format!("#{}", self.charger)),
             "address": require("address", &self.address)?,
             "city": require("city", &self.city)?,
             "country": operator.country,
