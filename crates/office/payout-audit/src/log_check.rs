@@ -426,7 +426,8 @@ impl<'c, 'a> LogCheck<'c, 'a> {
         if !problems.is_empty() {
             self.add_item(ItemKind::WrongTotal, Some(index), || problems.join("; "));
         }
-        let withheld_minor = i128::from(stated.withheld_minor) + i128::from(booked.later_withheld_minor);
+        // `later_withheld_minor` is not signed, so it must not hide what the close has withheld.
+        let withheld_minor = i128::from(stated.withheld_minor) + i128::from(booked.later_withheld_minor.max(0));
         for (kind, amount_minor, detail) in [
             (ItemKind::Release1Advances, release_1_minor, "release 0.1.0 paid for an advance when it was repaid"),
             (ItemKind::Correction, stated.correction_minor.into(), "the treasurer has corrected the payout"),

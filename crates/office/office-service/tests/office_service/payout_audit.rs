@@ -219,6 +219,25 @@ fn charger_exposes_an_office_that_signs_consistent_false_books() {
 }
 
 #[test]
+fn unsigned_negative_withholding_does_not_hide_a_signed_one() {
+    let mut cooperative = create_cooperative();
+    cooperative.charge_car(0, 5, 10_000);
+    cooperative.spread_updates();
+    let path = cooperative.get_directory().get_database_path();
+    execute_unguarded_sql(&path, "INSERT INTO misdated_sales SELECT 5, period, 900 FROM open_period");
+    cooperative.call(ClosePeriod::default());
+    execute_unguarded_sql(
+        &path,
+        "INSERT INTO payables (kind, period, charger, payee, amount_minor) VALUES ('payout', 1, 5, 'Dairy', -300);
+         INSERT INTO late_withholdings (payable) VALUES (last_insert_rowid())",
+    );
+    let host_report = audit_at_charger(&cooperative, &export_host_file(&cooperative, "Dairy"), &[]);
+    for report in [host_report, audit_database(&cooperative, &path)] {
+        assert_eq!(find_item(&report.assertions, ItemKind::Withheld).amount_minor, Some(300));
+    }
+}
+
+#[test]
 fn changed_share_in_a_host_file_is_not_covered_by_the_close() {
     let cooperative = create_closed_cooperative();
     let path = export_host_file(&cooperative, "Inn");
