@@ -14,7 +14,7 @@ use crate::abandonments::build_decision;
 use crate::cooperative::{Cooperative, build_file};
 use crate::host_changes::{close_period, create_cooperative, execute_sql, read_next_entry, set_host, set_host_at};
 use crate::payout_audit::{audit_at_charger, export_host_file};
-use crate::retirements::list_alarm_kinds;
+use crate::retirements::{list_alarm_kinds, schedule_retirement};
 use crate::tariffs::{build_host_rate, list_host_rates, list_payouts};
 
 /// The host of C4 and C5.
@@ -80,6 +80,14 @@ fn other_host_of_one_charger_gets_the_base_payout_and_the_audit_lists_the_differ
     import_rows(&cooperative, "C5,Inn,yes,,");
     assert_eq!(close_payouts(&mut cooperative), [360, 300]);
     assert_eq!(list_assertions(&cooperative, "Inn", ItemKind::HostRate), [Some(-60)]);
+}
+
+#[test]
+fn retiring_charger_need_not_be_renamed() {
+    let mut cooperative = create_selling_cooperative(true);
+    schedule_retirement(&cooperative, "C4", 30);
+    import_rows(&cooperative, "C5,Inn,yes,,");
+    assert_eq!(close_payouts(&mut cooperative), [360, 360]);
 }
 
 #[test]

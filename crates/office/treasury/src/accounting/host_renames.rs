@@ -39,7 +39,8 @@ impl<'a> HostRenames<'a> {
                  SELECT max(time) AS time, max(period) AS period FROM taken JOIN former_hosts USING (charger)
                  WHERE handover_time < time),
              hosts AS (SELECT charger, payee, standing FROM chargers JOIN sites USING (name))
-             SELECT EXISTS (SELECT 1 FROM hosts WHERE payee = ?1 AND standing = 'good'),
+             SELECT EXISTS (SELECT 1 FROM hosts WHERE payee = ?1 AND standing = 'good'
+                            AND charger NOT IN (SELECT charger FROM retirements)),
                     EXISTS (SELECT 1 FROM host_rate_events
                             WHERE kind ->> '$.Rename.former_payee' = ?2 AND kind ->> '$.Rename.payee' = ?1),
                     EXISTS (SELECT 1 FROM former_hosts, last WHERE original_payee = ?2 AND handover_time < last.time)
