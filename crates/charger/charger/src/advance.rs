@@ -115,7 +115,7 @@ impl Charger {
     }
 
     /// Returns a record's content, and the minute at which it was signed.
-    fn read_dated_record(&self, number: RecordNumber) -> Option<(PrivateRecord, u32)> {
+    pub(crate) fn read_dated_record(&self, number: RecordNumber) -> Option<(PrivateRecord, u32)> {
         let replica = self.node.get_replica();
         let (record, metadata) =
             replica.read_record(number)?.value.read_with_metadata(replica.get_network(), replica.get_ledger_keys())?;

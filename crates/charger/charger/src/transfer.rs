@@ -48,16 +48,27 @@ impl Charger {
         })
     }
 
+    /// Returns whether the key of the order's driver may have changed since the order was first signed.
+    fn may_precede_key_change(&self, order: &TransferOrder) -> bool {
+        RecordLookup::new(self.node.get_replica()).find_key_record(order.driver).is_some_and(|record| {
+            self.read_dated_record(record)
+                .is_none_or(|(_, minute)| order.nonce <= minute.saturating_add(MAX_NONCE_LEAD_MINUTES))
+        })
+    }
+
     /// Returns the result of `order`, if the own log has recently executed it. A wallet signs its open orders again
-    /// after a change of key, which resets the account's nonce.
+    /// after a change of key, which resets the account's nonce. The order is declined if its execution may be among
+    /// entries that the charger lacks.
     fn find_execution(&self, order: &TransferOrder) -> Option<OrderResult> {
         let (replica, state) = (self.node.get_replica(), self.node.get_own_state().ok()?);
         let (sequences, mut minute) = ((0..state.get_length()).rev(), state.get_minute());
-        let read_entry = |sequence| Some((sequence, replica.read_entry(self.id, sequence)?));
-        for (sequence, entry) in sequences.take(MAX_SEARCHED_ENTRY_COUNT).filter_map(read_entry) {
+        for sequence in sequences.take(MAX_SEARCHED_ENTRY_COUNT) {
             if minute.saturating_add(MAX_NONCE_LEAD_MINUTES) < order.nonce {
                 break;
             }
+            let Some(entry) = replica.read_entry(self.id, sequence) else {
+                return self.may_precede_key_change(order).then_some(OrderResult::Declined);
+            };
             for (index, operation) in entry.operations.iter().enumerate() {
                 if let Operation::TransferOut { account, destination, amount_wh, limit_wh, nonce } = *operation
                     && (destination, limit_wh, nonce) == (order.destination, order.limit_wh, order.nonce)

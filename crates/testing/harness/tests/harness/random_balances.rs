@@ -33,7 +33,10 @@ pub fn run_step(cooperative: &mut Cooperative, backups: &mut [Vec<u8>], step: u3
                 charger.close_session(session.sequence, amount_wh, time).unwrap();
             }
         }
-        14..16 => _ = cooperative.phones[index].plan_stop(charger, amount_wh, None, time).unwrap(),
+        14..16 => {
+            let log = cooperative.phones[index].get_directory().find_current_log(charger);
+            cooperative.phones[index].plan_stop(log, amount_wh, None, time).unwrap();
+        }
         16 => cooperative.top_up(driver, amount_wh),
         17 => {
             // The answer never reaches the phone.

@@ -140,6 +140,10 @@ impl Invariants {
             hashes.push(*entry.hash);
             postings.extend(entry.postings.iter().map(|posting| (entry.sequence, posting.clone())));
         });
+        // A charger that has pruned the cited record or transfer leaves the rest to one that holds it.
+        let has_pruned =
+            replica.has_sparse_records() || replica.list_log_ids().any(|id| replica.get_start_length(id) > 0);
+        let is_readable = is_readable || has_pruned && replica.is_next_citation_omitted(state.clone());
         anyhow::ensure!(is_readable, "the final entries of log={log} cannot be replayed");
         postings.iter().try_for_each(|(sequence, posting)| self.escrows.apply_posting(log, *sequence, posting))
     }

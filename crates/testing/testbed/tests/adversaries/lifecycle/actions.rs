@@ -1,5 +1,6 @@
 //! Draws the actions of one seed. They do not depend on the state of the run, so any of them can be removed.
 
+use cowbridge_node::SNAPSHOT_INTERVAL_ROUNDS;
 use cowbridge_protocol::ChargerId;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -80,6 +81,10 @@ pub enum Action {
     ResumeOffice,
     /// Installs a charger of the roster. Until then it takes part in nothing.
     IssueKey(ChargerId),
+    /// Lets the chargers prune all that the office holds.
+    SignWatermark,
+    /// Advances the time by that many rounds of checkpoints.
+    PassRounds(u32),
 }
 
 impl Action {
@@ -107,6 +112,8 @@ pub struct Script {
     pub is_rollout: bool,
     /// Whether each charger applies only the valleys that it must.
     pub follows_valleys: bool,
+    /// The chargers that prune what they may, and start from any snapshot that they can.
+    pub small_disk_chargers: Vec<ChargerId>,
     pub actions: Vec<Action>,
     /// The office and every honest founding charger, and perhaps the tampered one.
     pub drain_route: Vec<Party>,
@@ -159,12 +166,20 @@ const ABANDONMENT_EVENTS: [(DrawEvent, u32); 4] = [
     (Generator::draw_second_office, 3),
 ];
 
+const AGING_EVENTS: [(DrawEvent, u32); 4] = [
+    (Generator::draw_snapshot_interval, 2),
+    (Generator::draw_closure, 4),
+    (Generator::draw_disk_fault, 4),
+    (Generator::draw_abandonment, 2),
+];
+
 /// Selects the events that a script has beyond [`EVENTS`].
 #[derive(Clone, Copy, PartialEq)]
 pub enum Theme {
     Operation,
     Rollout,
     Abandonment,
+    Aging,
 }
 
 /// Each seed omits some kinds of event and weights the others anew, so that no kind always masks another.
@@ -175,6 +190,7 @@ pub fn draw_script(seed: u64, theme: Theme) -> Script {
         Theme::Operation => &[][..],
         Theme::Rollout => &ROLLOUT_EVENTS,
         Theme::Abandonment => &ABANDONMENT_EVENTS,
+        Theme::Aging => &AGING_EVENTS,
     };
     let events = [&events[..], further_events].concat();
     let data_loss_probability = *[0.0, 0.5, 1.0].choose(&mut rng).unwrap();
@@ -193,7 +209,11 @@ pub fn draw_script(seed: u64, theme: Theme) -> Script {
     if generator.rng.random() {
         generator.draw_full_blocks();
     }
-    for _ in 0..generator.rng.random_range(4..16) {
+    let event_count = generator.rng.random_range(4..16);
+    for index in 0..event_count {
+        if theme == Theme::Aging && index == event_count / 3 {
+            generator.draw_snapshot_interval();
+        }
         if let Ok((draw_event, _)) = events.choose_weighted(&mut generator.rng, |event| event.1) {
             draw_event(&mut generator);
         }
@@ -202,7 +222,10 @@ pub fn draw_script(seed: u64, theme: Theme) -> Script {
     let chargers = ChargerId::range(0..CHARGER_COUNT).filter(|&charger| charger != TAMPERED || rng.random());
     let mut drain_route = Vec::from_iter(chargers.map(Party::Charger).chain([Party::Office]));
     drain_route.shuffle(&mut rng);
-    Script { is_regional: rng.random_bool(0.7), is_rollout, follows_valleys: seed % 2 == 1, actions, drain_route }
+    let (is_regional, follows_valleys) = (rng.random_bool(0.7), seed % 2 == 1);
+    let small_disk_chargers =
+        ChargerId::range(0..CHARGER_COUNT).filter(|_| theme == Theme::Aging && rng.random_bool(0.7)).collect();
+    Script { is_regional, is_rollout, follows_valleys, small_disk_chargers, actions, drain_route }
 }
 
 impl Generator {
@@ -307,6 +330,25 @@ impl Generator {
     fn draw_full_blocks(&mut self) {
         self.actions.extend(VALLEYS[BUSY_VALLEY].iter().copied().map(Action::FillBlock));
         self.push_partition(ChargerId::range(0..CHARGER_COUNT), false);
+    }
+
+    /// Five weeks with backups pass, after which the valleys certify snapshots. A snapshot covers no record that has
+    /// arrived since a validator's start.
+    fn draw_snapshot_interval(&mut self) {
+        let chargers = ChargerId::range(0..CHARGER_COUNT);
+        let route = Vec::from_iter(chargers.clone().map(Party::Charger).chain([Party::Office]));
+        self.actions.extend(chargers.clone().flat_map(|charger| [charger; 3]).map(Action::FillBlock));
+        self.actions.push(Action::Gossip { route: route.clone(), tour_count: 4 });
+        self.actions.extend([
+            Action::SignWatermark,
+            Action::BackUpOffice,
+            Action::PassRounds(SNAPSHOT_INTERVAL_ROUNDS),
+        ]);
+        self.actions.extend(chargers.map(Action::CutPower));
+        for _ in 0..9 {
+            let (filler, route) = (Action::FillBlock(self.draw_origin()), route.clone());
+            self.actions.extend([filler, Action::PassRounds(1), Action::Gossip { route, tour_count: 2 }]);
+        }
     }
 
     /// The first visitor of `charger` comes from `source`, and decides what it recovers from.

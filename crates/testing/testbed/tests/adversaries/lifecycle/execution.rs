@@ -7,11 +7,12 @@ use std::sync::LazyLock;
 use anyhow::{Context, ensure};
 use cowbridge_audit::Metrics;
 use cowbridge_fba::{PlanId, QuorumPolicy, QuorumRule, QuorumSet};
-use cowbridge_harness::{Branch, Cooperative, DRIVER_COUNT, Founding, Machine, UniformDraft};
+use cowbridge_harness::{Branch, Cooperative, DRIVER_COUNT, Founding, Machine, ROUND_S, UniformDraft};
 use cowbridge_node::{Disks, Identity, Node, provision_identity};
 use cowbridge_office::{
     AbandonedLogs, Balances, ChargerLifecycle, CreditPositions, DutyKind, DutyOutcome, LogAbandoner, LogStarter,
-    MemoryLease, Office, OfficeError, PlanPublisher, RecordRecovery, Replacements, ValidatorSets, list_duties,
+    MemoryLease, Office, OfficeError, PlanPublisher, RecordRecovery, Replacements, ValidatorSets, Watermarks,
+    list_duties,
 };
 use cowbridge_protocol::{
     BLOCK_LENGTH, ChargerId, ChargerInfo, DriverId, Operation, SegmentWriter, TransferOrder, ValidatorPlan,
@@ -30,6 +31,8 @@ const MAX_DRAIN_DAYS: usize = 14;
 const FORCED_START_DAY: usize = 3;
 const FIRST_PLAN_DAY: usize = 8;
 const DRAIN_TOURS_PER_DAY: usize = 2;
+/// It also makes a charger skip two blocks with a snapshot.
+const SMALL_BUDGET_BYTES: u64 = 10_000;
 const TRANSFER_WH: u32 = 1_000;
 const VOTE_GUARD_REGISTER: &str = "vote-guard";
 
@@ -47,6 +50,7 @@ struct Execution {
     idle_twin: Machine,
     is_rollout: bool,
     follows_valleys: bool,
+    small_disk_chargers: Vec<ChargerId>,
     /// Two copies of the office can both replace the same credit.
     has_restored_office: bool,
     unissued_chargers: BTreeSet<ChargerId>,
@@ -103,7 +107,8 @@ fn tolerates_tampered_charger(plan: &ValidatorPlan) -> bool {
 }
 
 impl Execution {
-    fn new(&Script { is_regional, is_rollout, follows_valleys, .. }: &Script) -> anyhow::Result<Self> {
+    fn new(script: &Script) -> anyhow::Result<Self> {
+        let &Script { is_regional, is_rollout, follows_valleys, .. } = script;
         let founding: &Founding = if is_rollout { &ROLLOUT_FOUNDING } else { &FOUNDING };
         let (mut cooperative, mut policy) = (Cooperative::new(founding), QuorumPolicy::from(build_founding_set()));
         for valley in (0..VALLEYS.len()).filter(|_| is_regional) {
@@ -117,6 +122,7 @@ impl Execution {
             idle_twin: provision(TAMPERED),
             is_rollout,
             follows_valleys,
+            small_disk_chargers: script.small_disk_chargers.clone(),
             has_restored_office: false,
             unissued_chargers: ChargerId::range(0..CHARGER_COUNT).filter(|_| is_rollout).collect(),
             policy,
@@ -177,6 +183,7 @@ impl Execution {
             Action::PublishPlan { .. }
             | Action::ForceClosure
             | Action::Retire(_)
+            | Action::SignWatermark
             | Action::Enroll { .. }
             | Action::Abandon { .. }
                 if self.cooperative.office.find_hold(false).is_some() => {}
@@ -192,6 +199,12 @@ impl Execution {
             }
             Action::Abandon { ref chargers, ref lost_validators } => self.abandon_logs(chargers, lost_validators)?,
             Action::Enroll { valley, neighbor } => self.enroll_charger(valley, neighbor)?,
+            Action::SignWatermark => {
+                let office = &mut self.cooperative.office;
+                let watermark = office.describe_backup(office.get_node().get_replica(), time);
+                Watermarks::new(office).publish_watermark(watermark, time)?;
+            }
+            Action::PassRounds(round_count) => self.cooperative.time += i64::from(round_count) * ROUND_S,
             Action::IssueKey(charger) => self.issue_key(charger)?,
             Action::ResumeOffice => RecordRecovery::new(&mut self.cooperative.office).accept_records(time)?,
             Action::BackUpOffice => {
@@ -234,6 +247,9 @@ impl Execution {
     fn visit_charger(&mut self, index: ChargerId) -> anyhow::Result<()> {
         if self.follows_valleys {
             self.cooperative.machines[index].charger.tuning.max_applied_log_count = 0;
+        }
+        if self.small_disk_chargers.contains(&index) {
+            self.cooperative.machines[index].charger.tuning.disk_budget_bytes = SMALL_BUDGET_BYTES;
         }
         let exchange = self.cooperative.run_relay_contact(index);
         if index == TAMPERED {
@@ -481,6 +497,10 @@ impl Execution {
         self.metrics.add("convictions", office.get_node().get_evidence().len() as u64);
         let moved_machines = self.cooperative.machines.iter().filter(|it| it.get_node().count_abandoned_entries() > 0);
         self.metrics.add("moved_chargers", moved_machines.count() as u64);
+        for node in self.cooperative.machines.iter().map(Machine::get_node) {
+            let has_start = node.get_replica().list_log_ids().any(|log| node.get_replica().get_start_length(log) > 0);
+            self.metrics.add("chargers_without_history", has_start.into());
+        }
         for credit in Replacements::new(office).list_stranded_credit()? {
             let ending = AbandonedLogs::new(office).find_ending(credit.charger);
             let is_silent = office.get_node().get_replica().get_directory().get_voter(credit.charger) == TAMPERED;

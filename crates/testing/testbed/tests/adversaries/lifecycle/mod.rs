@@ -92,6 +92,11 @@ fn honest_chargers_continue_after_rare_events_around_abandonments() {
     check_swarm(0..96, Theme::Abandonment, &counter_names);
 }
 
+#[test]
+fn honest_logs_converge_after_rare_events_on_a_pruned_ledger() {
+    check_swarm(0..64, Theme::Aging, &["chargers_without_history", "forced_closures", "abandonments", "convictions"]);
+}
+
 /// In the two named seeds, the stored statements no longer prove that the source of an applied transfer is final.
 #[test]
 fn office_that_is_restored_without_its_ballots_completes_its_ledger() {

@@ -30,7 +30,14 @@ fn build_trip_from_office(charger: ChargerId) -> Action {
 fn assert_abandonment_ends_stall(mut actions: Vec<Action>) {
     let run_actions = |actions| {
         let drain_route = list_honest_parties();
-        run_script(&Script { is_regional: true, is_rollout: false, follows_valleys: false, actions, drain_route })
+        run_script(&Script {
+            is_regional: true,
+            is_rollout: false,
+            follows_valleys: false,
+            small_disk_chargers: Vec::new(),
+            actions,
+            drain_route,
+        })
     };
     let control = actions.iter().filter(|action| !matches!(action, Action::RestoreOffice));
     run_actions(control.cloned().collect()).expect("control");
@@ -102,7 +109,14 @@ pub(super) fn assert_forked_log_survives_lost_quorum(is_certified: bool) {
         }
         actions.extend(is_quorum_lost.then_some(Action::LoseData(ChargerId(1))));
         let drain_route = [build_route(&[7, 4, 5, 9, 10]), vec![Party::Office], build_route(&[1, 2, 0, 8, 6])].concat();
-        let mut script = Script { is_regional: true, is_rollout: false, follows_valleys: false, actions, drain_route };
+        let mut script = Script {
+            is_regional: true,
+            is_rollout: false,
+            follows_valleys: false,
+            small_disk_chargers: Vec::new(),
+            actions,
+            drain_route,
+        };
         if is_quorum_lost && !is_certified {
             assert!(run_script(&script).unwrap_err().to_string().contains("log=3 differs"));
             script.actions.push(Action::Gossip { route: script.drain_route.clone(), tour_count: 4 });
@@ -136,6 +150,7 @@ fn key_change_excludes_no_validator_that_a_plan_of_unissued_chargers_needs() {
             is_regional: true,
             is_rollout: true,
             follows_valleys: false,
+            small_disk_chargers: Vec::new(),
             actions,
             drain_route: list_honest_parties(),
         })
