@@ -98,7 +98,7 @@ The slowest 1% of `low-traffic` are at chargers with less than one visit a day, 
 | Week 2 | 185,000 | 83,000 | 52,000 | 43,000 | 44,000 |
 | Week 4 | 335,000 | 121,000 | 83,000 | 53,000 | 46,000 |
 
-That table is from before checkpoints. With them, the time to certification on `low-traffic` is 112, 97 and 122 h at p99, or 1.44, 1.33 and 1.35 times the limit of finality. On `weekly` 12 it is 332 h, against 639 h for finality. After a visit, a weekly charger's certified heads are 115 / 308 h old, which **misses** the target of 168 h, and that run and seed 13 [fail `equal_ledgers`](../../docs/known-issues.md#snapshots-and-followed-valleys).
+That table is from before checkpoints. With them, the time to certification on `low-traffic` is 112, 97 and 122 h at p99, or 1.44, 1.33 and 1.35 times the limit of finality. On `weekly` 12 it is 332 h, against 639 h for finality. After a visit, a weekly charger's certified heads are 115 / 308 h old, which **misses** the target of 168 h, and that run and seed 13 [fail `equal_ledgers`](../../README.md#snapshots-and-pruning).
 
 A charger that gets too few windows says so in `charger status`, and asks [first for what its own drivers need](../../docs/reference/gossip.md). Phones bring it [the rest](../../docs/reference/gossip.md#old-data) once its windows have room, and `charger import` does so at once.
 

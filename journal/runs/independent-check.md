@@ -343,7 +343,7 @@ A model that had not written the code added five checks to a seeded load with fa
 | Build | Runs | Contacts | Fault events | Result |
 | --- | --- | --- | --- | --- |
 | Before the last fixes | 15 | 65,590 | 1,551 | 13 clean. One found a wallet that showed a final transfer as stranded, which is fixed, and withheld payouts under a wrong office clock. In the last, the script itself had bought at a retired charger |
-| After them | 4 | 17,059 | 374 | 3 clean. In one, the office's clock was up to three days wrong, and five payouts of correct chargers were withheld as misdated. That is a [known issue](../../docs/known-issues.md#books) |
+| After them | 4 | 17,059 | 374 | 3 clean. In one, the office's clock was up to three days wrong, and five payouts of correct chargers were withheld as misdated. That is a [known issue](../../README.md#hosts-payouts-and-audits) |
 
 The checker was corrected five times after false alarms, and nobody else has read those corrections. The load has no power loss, stations, console, app or camt files, and never releases payments too early.
 

@@ -231,5 +231,5 @@ The older swarms have at most 28 chargers, so they exchange no digests, and they
 In those three, the simulator's last restart left a final entry unapplied. It cited a distant log whose totals had been restored after the last snapshot, and only a commit restored them again.
 Opening a node now does. My first guess, a power cut in the last contact, was wrong: a further contact changed nothing.
 
-The second swarm has no owner's sets, because a validator that only an owner names covers no distant valley. That is a [known issue](../../../docs/known-issues.md#large-rosters).
+The second swarm has no owner's sets, because a validator that only an owner names covers no distant valley. That is a [known issue](../../../README.md#agreement-and-finality).
 The check of irreversibility accepts a missing hash below a log's start, since a snapshot discards those. A different hash still fails it.
