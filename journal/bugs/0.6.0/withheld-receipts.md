@@ -12,4 +12,4 @@
 
 **Tests.** `withheld_receipts.rs`, in which every charger restarts after each contact.
 
-**Cost.** Nothing on the wire while all entries arrive within two days. Otherwise at most 8 commitments, or 1.1 kB, per contact and direction. A contact that brings a new unmatched receipt costs one more sync. A charger keeps at most 4,096, or about 700 kB.
+**Cost.** Nothing on the wire while all entries arrive within two days. Otherwise at most 8 commitments, or 1.1 kB, per contact and direction, and fewer in proportion in a shorter window. A first version sent 8 in any window: with 150 chargers of `medium-faults`, whose liars withhold entries, that added 0.8 kB per contact and direction, or 15% of the uploads. A contact that brings a new unmatched receipt costs one more sync. A charger keeps at most 4,096, or about 700 kB.

@@ -13,7 +13,10 @@ use cowbridge_protocol::{
 
 use crate::evidence::COMMITMENT_WIRE_VERSION;
 use crate::policy::Share;
-use crate::{Link, MAX_RELAYED_COMMITMENT_COUNT, Message, Piece, RecordSet, Salt, list_public_numbers, pack_records};
+use crate::{
+    DEFAULT_WINDOW_BYTES, Link, MAX_RELAYED_COMMITMENT_COUNT, Message, Piece, RecordSet, Salt, list_public_numbers,
+    pack_records,
+};
 
 /// Large enough for batched signature checks, small enough that a cut loses little and no lock is held for long.
 const BATCH_BYTES: usize = 32 * 1_024;
@@ -80,7 +83,8 @@ impl<'a> Sender<'a> {
         });
     }
 
-    /// Sends a rotating part of `commitments`, within a sixteenth of the remaining bytes, and returns it.
+    /// Sends a rotating part of `commitments`, and returns it. A shorter window takes fewer in proportion, but at least one
+    /// if that is within a sixteenth of the remaining bytes.
     pub fn send_commitments(
         &mut self,
         mut commitments: Vec<&Signed<ReceiptCommitment>>,
@@ -88,8 +92,9 @@ impl<'a> Sender<'a> {
     ) -> Vec<Signed<ReceiptCommitment>> {
         salt.rotate_items(&mut commitments);
         let fitting_count = self.count_remaining_bytes() / 16 / size_of::<Signed<ReceiptCommitment>>();
-        let selected =
-            Vec::from_iter(commitments.into_iter().take(fitting_count.min(MAX_RELAYED_COMMITMENT_COUNT)).cloned());
+        let scaled_count = self.get_window_bytes() / (DEFAULT_WINDOW_BYTES as usize / MAX_RELAYED_COMMITMENT_COUNT);
+        let count = scaled_count.clamp(1, MAX_RELAYED_COMMITMENT_COUNT).min(fitting_count);
+        let selected = Vec::from_iter(commitments.into_iter().take(count).cloned());
         let is_sent = !selected.is_empty()
             && self.link.get_wire_version() >= Some(COMMITMENT_WIRE_VERSION)
             && self.send_message(&Message::ReceiptCommitments(selected.clone()));
