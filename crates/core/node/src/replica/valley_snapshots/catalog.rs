@@ -63,7 +63,11 @@ pub(super) fn is_superseded(old: &SnapshotDescriptor, new: &SnapshotDescriptor) 
 }
 
 impl ValleyCatalog {
-    fn open(valley: &str, entry: CatalogEntry, disk: &dyn Disk) -> Self {
+    fn open(valley: &str, mut entry: CatalogEntry, disk: &dyn Disk) -> Self {
+        // Release 0.5.0 stored a misdated snapshot as the newest, even after its replacement had arrived.
+        if matches!(&entry.certified[..], [first, second] if is_superseded(second, first)) {
+            entry.certified.reverse();
+        }
         let valley_hash = blake3::hash(valley.as_bytes()).to_hex();
         let format_name = |index| format!("{VALLEY_SNAPSHOT_FILE}-{}-{index}", &valley_hash[..16]);
         Self {
@@ -223,5 +227,29 @@ impl Catalog {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cowbridge_protocol::{ChargerId, FileDigest};
+    use cowbridge_storage::MemoryDisk;
+
+    use super::*;
+
+    fn build_descriptor(round: u32, length: u32) -> SnapshotDescriptor {
+        let scope =
+            SnapshotScope { round, lengths: vec![(ChargerId(0), length)], record_end: 0, records_digest: [0; 8] };
+        SnapshotDescriptor { scope, log_bytes: 1, file: FileDigest { size: 1, root: [0; _] } }
+    }
+
+    #[test]
+    fn catalog_that_is_ordered_by_round_opens_with_the_replacement_of_a_misdated_snapshot_as_the_newest() {
+        for (second_round, second_length, expected_round) in [(7_300, 100, 80), (7_300, 900, 7_300), (81, 100, 81)] {
+            let certified = vec![build_descriptor(80, 500), build_descriptor(second_round, second_length)];
+            let entry = CatalogEntry { certified, ..CatalogEntry::default() };
+            let catalog = ValleyCatalog::open("north", entry, &MemoryDisk::new());
+            assert_eq!(catalog.get_newest().map(|newest| newest.scope.round), Some(expected_round));
+        }
     }
 }
