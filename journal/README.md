@@ -106,6 +106,7 @@ One file per design decision, by area: the problem, every option with its number
 
 - [Where the office keeps its books](decisions/office/office-books.md)
 - [Books in money](decisions/office/office-money.md)
+- [A model of the books](decisions/office/book-model.md)
 - [Which price applies, and which host is paid](decisions/office/prices-and-hosts.md)
 - [Reading bank files and CSV without silent errors](decisions/office/bank-formats.md)
 - [One identity for a bank movement](decisions/office/bank-transaction-identity.md)

@@ -5,6 +5,7 @@ mod audit_log;
 mod backlogs;
 mod balances;
 mod bank_histories;
+mod book_model;
 mod books;
 mod cancelled_replacements;
 mod charger_pages;
