@@ -9,8 +9,9 @@ Expected: two records. Actual: an error that A has no position, until the positi
 
 import json
 
-from outage_cooperative import run_main
+from outage_cooperative import require_condition, run_main
 
+MAX_REISSUE_STEP_COUNT = 15
 COLUMNS = (
     "charger_id,payee,address,city,evse_id,"
     "connector_standard,connector_format,connector_power_type,latitude,longitude\n"
@@ -28,8 +29,12 @@ def run_case(cooperative, is_control):
     cooperative.run_days(4)
     if not is_control:
         cooperative.run_office("abandon-log", "A")
-    cooperative.run_days(4)
-    cooperative.buy_energy("member", "A", 3)
+    for _ in range(MAX_REISSUE_STEP_COUNT):
+        cooperative.run_days(2)
+        if receipt := cooperative.plug_in("member", "A", "--kwh=3").get("receipt"):
+            break
+    require_condition(receipt, "the credit at charger=A has not been reissued")
+    print(f"day={cooperative.get_day()} {receipt=}")
     cooperative.run_days(6)
     options = ["--country-code=CH", "--party-id=CBU", "--country=CHE", "--vat-percent=8"]
     result = cooperative.run_command("office", "export-cdrs", "cdrs.json", *options, check=False)

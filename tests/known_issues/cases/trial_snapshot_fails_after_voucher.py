@@ -28,7 +28,8 @@ Path("app/index.html").write_text("app")
 Path("office/app.toml").write_text(
     'url = "http://localhost:16443"\nlisten = "127.0.0.1:16443"\napp_directory = "../app"\n'
 )
-cooperative.enroll_charger("fir", "--valley north", "session_duration_s = 0\ntrial_duration_s = 0\n")
+# The trial must outlast the delivery of the batches.
+cooperative.enroll_charger("fir", "--valley north", "session_duration_s = 0\ntrial_duration_s = 400\n")
 cooperative.start_all_servers()
 cooperative.start_server("fir")
 cooperative.relay_updates(2)
