@@ -53,7 +53,7 @@ The same logs showed 68 of 80 chargers failing to build one valley's newest snap
 
 An entry is pruned only if it is final, lies below the watermark and a certified snapshot, and is in no valley that the charger belongs to or votes on. The office signs a watermark only for a backup that it has read back, once a later one includes it, as do all between them. So a restore from any of them needs only entries above the watermark, which nobody prunes. `crates/cli/tests/processes/pruning.rs` restores the office with no other source than the charger that has pruned.
 
-A record is pruned only if the snapshot of every applied valley has covered it and found it dead. The first rule took every record below a snapshot's end that was not live in it. That deleted a grant or a revocation that had arrived late, in a gap of the snapshot.
+A record is pruned only if the snapshot of every applied valley with entries and a charger in service has covered it and found it dead, and the charger does not need it itself ([why](../../bugs/0.6.0/records-of-a-new-valley.md)). The first rule took every record below a snapshot's end that was not live in it. That deleted a grant or a revocation that had arrived late, in a gap of the snapshot.
 
 Nothing in the data directory refers to a file when it is deleted: the pass rewrites the indexes, the node writes its own snapshot, and only then truncates the file. The harness fails each write of a pass in turn.
 

@@ -7,9 +7,7 @@ use std::collections::BTreeSet;
 
 use cowbridge_ledger::{Account, Citations};
 use cowbridge_node::{AccountReporter, RecordLookup, ReportPurpose};
-use cowbridge_protocol::{
-    ChargerId, DriverId, GrantKind, GrantTotals, Operation, PrivateRecord, RESERVE, RecordNumber,
-};
+use cowbridge_protocol::{ChargerId, DriverId, GrantTotals, Operation, PrivateRecord, RESERVE, RecordNumber};
 
 use crate::Charger;
 use crate::deferred::OrderFilter;
@@ -176,15 +174,14 @@ impl Charger {
                 continue;
             };
             let (driver, Ok(state)) = (recall.driver, self.node.get_own_state()) else { return };
-            let later_grants = RecordLookup::new(self.node.get_replica())
-                .list_recent_grants(driver)
-                .take_while(|&(number, _)| number > record);
+            let has_later_top_up = RecordLookup::new(self.node.get_replica()).has_later_top_up(driver, record);
             if recall.find_limit_wh(self.id) == Some(0)
                 || state.get_recalled(driver).is_some_and(|recalled| record <= recalled.record)
-                || { later_grants }.any(|(_, grant)| matches!(grant.kind, GrantKind::TopUp { .. }))
+                || has_later_top_up == Some(true)
             {
                 self.handled_recalls.insert(record);
-            } else if filter.is_request_due(recall.minute)
+            } else if has_later_top_up == Some(false)
+                && filter.is_request_due(recall.minute)
                 && let Ok(draft) = self.draft_account(driver)
                 && let amount_wh @ 1.. = recall.find_limit_wh(self.id).unwrap_or(0).min(draft.account.escrow_wh)
             {

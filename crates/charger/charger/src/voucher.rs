@@ -1,6 +1,6 @@
 //! Redeems vouchers. A request needs no authenticated driver: the voucher's signature names the beneficiary.
 
-use cowbridge_node::NodeError;
+use cowbridge_node::{NodeError, RecordLookup};
 use cowbridge_protocol::{
     LedgerFormat, Operation, PrivateRecord, RecordNumber, Redemption, VoucherClaim, VoucherHash, derive_guest,
 };
@@ -60,6 +60,10 @@ impl Charger {
             Some(redeemer) if redeemer == driver => return Err(VoucherResult::Redeemed { amount_wh, value_minor }),
             Some(_) => return Err(VoucherResult::AlreadyUsed),
             None if self.node.is_voucher_blocked(&hash) => return Err(VoucherResult::Blocked),
+            // That record may be the voucher's block.
+            None if RecordLookup::new(replica).has_skipped_record_after(record) => {
+                return Err(VoucherResult::Refused(Refusal::Recovering));
+            }
             None => {}
         }
         let guest_key = match self.find_driver_key(driver) {

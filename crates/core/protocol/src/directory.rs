@@ -49,6 +49,7 @@ pub struct Directory {
     plans: ValidatorPlans,
     key_changes: KeyChanges,
     active_format: LedgerFormat,
+    activations: BTreeMap<RecordNumber, LedgerFormat>,
     /// The one with the highest record number.
     publication: Option<(RecordNumber, Arc<Publication>)>,
     pub(crate) release: crate::Release,
@@ -79,6 +80,7 @@ impl Directory {
             plans: ValidatorPlans::default(),
             key_changes: KeyChanges::default(),
             active_format: LedgerFormat::BASE,
+            activations: BTreeMap::new(),
             publication: None,
             release: crate::Release::get_current(),
             #[cfg(feature = "tamper")]
@@ -226,6 +228,11 @@ impl Directory {
     /// Returns the newest format whose operations a charger may write.
     pub fn get_active_format(&self) -> LedgerFormat {
         self.active_format
+    }
+
+    /// Lists the records that activate `min_format` or a later one.
+    pub fn list_activations(&self, min_format: LedgerFormat) -> impl Iterator<Item = RecordNumber> {
+        self.activations.iter().filter(move |&(_, &format)| format >= min_format).map(|(&number, _)| number)
     }
 
     pub fn get_key_changes(&self) -> &KeyChanges {
@@ -379,7 +386,10 @@ impl Directory {
             PublicRecord::SetHostPayouts(payouts) => self.tariffs.insert_host_payouts(record.value.number, payouts),
             PublicRecord::ChangeLedgerKey(change) => self.key_changes.insert_change(change, record),
             PublicRecord::InstallLedgerKey(page) => self.key_changes.insert_installation(page),
-            PublicRecord::ActivateFormat { format } => self.active_format = self.active_format.max(*format),
+            PublicRecord::ActivateFormat { format } => {
+                self.active_format = self.active_format.max(*format);
+                self.activations.insert(record.value.number, *format);
+            }
         }
         self.public_records.insert(record.value.number, record.clone());
         Some(public)

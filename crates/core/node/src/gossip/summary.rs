@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use cowbridge_protocol::{ChargerId, RecordNumber};
+use cowbridge_protocol::ChargerId;
 use cowbridge_sync::{LogPosition, MAX_REQUESTED_HEAD_COUNT, Salt, Summary, compute_public_digest, limit_record_runs};
 
 use super::GossipView;
@@ -102,7 +102,7 @@ impl GossipView<'_> {
         let is_low_traffic = self.gossip.contact_rate.is_low() && !self.consensus.is_validator();
         Summary {
             logs,
-            records: limit_record_runs(self.replica.collect_known_records(RecordNumber::MAX), salt),
+            records: limit_record_runs(self.replica.collect_known_records(), salt),
             requested_heads: (self.evidence.get_vote_paths().list_requested_heads())
                 .chain(self.consensus.list_requested_heads(salt))
                 .take(MAX_REQUESTED_HEAD_COUNT)

@@ -41,6 +41,6 @@ impl Node {
         let count_skipped = |run: &std::ops::Range<RecordNumber>| {
             run.start - std::mem::replace(&mut end, run.end).max(Epoch::from_record(run.start).get_first_number())
         };
-        self.replica.collect_known_records(RecordNumber::MAX).iter().map(count_skipped).sum()
+        self.replica.collect_known_records().iter().map(count_skipped).sum()
     }
 }

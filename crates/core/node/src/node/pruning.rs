@@ -4,6 +4,7 @@
 use cowbridge_protocol::{BackupWatermark, ChargerId, RecordNumber, ValleyIndex};
 use cowbridge_sync::RecordSet;
 
+use super::valley_snapshots::is_snapshot_builder;
 use crate::replica::PruningLimits;
 use crate::{Node, ValleyState};
 
@@ -29,22 +30,25 @@ impl Node {
         let backed_up = RecordSet::from_iter(watermark.records.iter().filter(|run| !run.is_empty()).cloned());
         let mut unsaved = replica.get_held_records().iter().flat_map(|run| backed_up.gaps(run));
         let mut record_end = unsaved.next().map_or(RecordNumber::MAX, |run| run.start);
+        let mut has_active_base = false;
         for (index, valley) in valleys.list_valleys() {
             // An applied valley replays from its base, and builds the next snapshot from it.
             let is_applied = replica.get_valley_target(index) == ValleyState::Applied;
             let snapshot =
                 if is_applied { replica.find_base_snapshot(index) } else { replica.find_certified_snapshot(index) };
-            if is_applied && (snapshot.is_some() || valley.logs.iter().any(|&log| replica.get_held_length(log) > 0)) {
-                record_end = record_end.min(replica.find_covered_record_end(index).unwrap_or(0));
-                applied_valleys.extend(snapshot.and(Some(index)));
+            let is_validated = is_applied && is_snapshot_builder(index, &self.consensus, replica, &self.store);
+            if let Some(end) = replica.find_prunable_record_end(index, is_validated) {
+                record_end = record_end.min(end);
+                has_active_base |= snapshot.is_some();
             }
+            applied_valleys.extend(snapshot.filter(|_| is_applied).and(Some(index)));
             let Some(snapshot) = snapshot.filter(|_| !self.must_keep_entries(index)) else { continue };
             let find_limit = |log: ChargerId| {
                 watermark.get_length(log).min(snapshot.scope.get_start(log)).min(replica.get_processed_length(log))
             };
             valley.logs.iter().for_each(|&log| lengths[log] = find_limit(log));
         }
-        let record_end = if applied_valleys.is_empty() { 0 } else { record_end };
+        let record_end = if has_active_base { record_end } else { 0 };
         PruningLimits { lengths, record_end, valleys: applied_valleys }
     }
 

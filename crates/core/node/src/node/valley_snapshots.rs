@@ -1,14 +1,27 @@
 //! Joins the valley snapshots in the replica with agreement, the store and the link.
 
-use cowbridge_protocol::ReleasePiece;
+use cowbridge_protocol::{ReleasePiece, ValleyIndex};
 use cowbridge_sync::{
     ContactError, Link, MAX_SNAPSHOT_REQUEST_COUNT, Message, SNAPSHOT_WIRE_VERSION, SnapshotRequest,
     verify_snapshot_piece,
 };
 
+use crate::consensus::Consensus;
 use crate::replica::{Installation, SnapshotStep};
-use crate::store::HaltCause;
-use crate::{Node, NodeError, ValleyState};
+use crate::store::{HaltCause, Store};
+use crate::{Node, NodeError, Replica, ValleyState};
+
+/// A stricter owner's certificates need the signature of a charger that is no validator.
+pub(super) fn is_snapshot_builder(
+    valley: ValleyIndex,
+    consensus: &Consensus,
+    replica: &Replica,
+    store: &Store,
+) -> bool {
+    consensus.is_voting_on(valley, replica, store)
+        || (replica.get_valley_target(valley) == ValleyState::Applied
+            && consensus.is_publishing_on(valley, replica, store))
+}
 
 impl Node {
     /// A charger that lacks `count` entries of the valleys' snapshots starts from those instead.
@@ -33,13 +46,7 @@ impl Node {
         let (Self { replica, store, consensus, .. }, mut step) = (&mut *self, SnapshotStep::Idle);
         store.write_durably(|store| {
             step = replica.run_snapshot_step(
-                // A stricter owner's certificates need the signature of a charger that is no validator.
-                |replica, valley| {
-                    validates_all
-                        || consensus.is_voting_on(valley, replica, store)
-                        || (replica.get_valley_target(valley) == ValleyState::Applied
-                            && consensus.is_publishing_on(valley, replica, store))
-                },
+                |replica, valley| validates_all || is_snapshot_builder(valley, consensus, replica, store),
                 true_time,
             )?;
             Ok(())

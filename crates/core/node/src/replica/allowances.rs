@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use cowbridge_protocol::{
-    AllowanceTerms, ChargerId, DriverId, Grant, GrantList, MAX_LISTED_GRANT_COUNT, PrivateRecord, RecordNumber,
+    AllowanceTerms, ChargerId, DriverId, Grant, GrantKind, GrantList, MAX_LISTED_GRANT_COUNT, PrivateRecord,
+    RecordNumber,
 };
 use serde::{Deserialize, Serialize};
 
@@ -152,6 +153,28 @@ impl<'a> RecordLookup<'a> {
         })
     }
 
+    /// Returns the driver's latest top-up after `record` that the node has.
+    pub(super) fn find_later_top_up(self, driver: DriverId, record: RecordNumber) -> Option<RecordNumber> {
+        let mut later_grants = self.list_recent_grants(driver).take_while(|&(number, _)| number > record);
+        later_grants.find(|(_, grant)| matches!(grant.kind, GrantKind::TopUp { .. })).map(|(number, _)| number)
+    }
+
+    /// Returns whether a top-up of the driver has followed the recall `record`, or `None` if the node may have omitted one.
+    pub fn has_later_top_up(self, driver: DriverId, record: RecordNumber) -> Option<bool> {
+        let has_top_up = self.find_later_top_up(driver, record).is_some();
+        let is_indexed = self.get_indexes().pages.contains_key(&(record / PAGE_LENGTH));
+        (has_top_up || is_indexed && !self.replica.has_unavailable_record_after(record)).then_some(has_top_up)
+    }
+
+    /// Returns whether a snapshot has spared the node a record after `record` that may concern its charger.
+    pub fn has_skipped_record_after(self, record: RecordNumber) -> bool {
+        let (awaited, pages) = (self.replica.collect_awaited_records(), &self.get_indexes().pages);
+        let is_unindexed = |number: RecordNumber| {
+            pages.get(&(number / PAGE_LENGTH)).is_none_or(|tags| tags[(number % PAGE_LENGTH) as usize] == UNINDEXED_TAG)
+        };
+        awaited.iter().flat_map(|run| run.start.max(record + 1)..run.end).any(is_unindexed)
+    }
+
     /// Returns the driver's grants from record number `start` on.
     pub fn list_grants(self, driver: DriverId, start: RecordNumber) -> GrantList {
         let (tag, pages) = (compute_tag(driver), &self.get_indexes().pages);
@@ -181,6 +204,12 @@ impl<'a> RecordLookup<'a> {
                     }
                 }
             }
+        }
+        if !is_exhaustive {
+            let grants = self.list_recent_grants(driver).take_while(|&(number, _)| number >= start);
+            let own_grant = self.find_grant_record(driver).filter(|&number| number >= start);
+            let grants = grants.chain(own_grant.and_then(|number| self.read_grant(driver, number)));
+            list.grants.extend(grants.filter(|&(number, _)| self.replica.is_sparse_record(number)));
         }
         while list.grants.len() > MAX_LISTED_GRANT_COUNT
             && let Some((number, _)) = list.grants.pop_first()

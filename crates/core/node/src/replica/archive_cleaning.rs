@@ -23,7 +23,7 @@ const LOOKUP_BYTES: usize = 32;
 pub(crate) struct PruningLimits {
     /// Indexed by log: the entries below it.
     pub lengths: Vec<u32>,
-    /// The records below it, unless the base of one of `valleys` has them.
+    /// The records below it, unless the base of one of `valleys` has them, or the charger needs them itself.
     pub record_end: RecordNumber,
     pub valleys: Vec<ValleyIndex>,
 }
@@ -75,7 +75,10 @@ impl ArchiveCleaner {
                     step.prune_log(id, self.limits.lengths.get(id.to_index()).copied().unwrap_or(0));
                     Stage::CopyBlocks(id, step.replica.get_start_length(id) / BLOCK_LENGTH, ArchiveIndex::default())
                 }
-                Stage::BeginLog(_) => Stage::ListLiveRecords(0),
+                Stage::BeginLog(_) => {
+                    self.live_records = step.replica.list_own_records();
+                    Stage::ListLiveRecords(0)
+                }
                 Stage::CopyBlocks(id, first_block, index) => step.copy_blocks(id, first_block, index),
                 Stage::ListLiveRecords(section) => {
                     step.lookup_count = remaining_bytes.min(u32::MAX as usize) / LOOKUP_BYTES + 1;

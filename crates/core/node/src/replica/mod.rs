@@ -35,6 +35,7 @@ mod lookahead;
 mod notices;
 mod out_of_order;
 mod own_log_change;
+mod own_records;
 mod records;
 mod scrub;
 mod sparse_records;

@@ -19,6 +19,7 @@ use super::RecordLookup;
 use super::allowances::AllowanceIndex;
 use super::archive::Damage;
 use super::archive_index::ArchiveIndex;
+use super::own_records::ExaminedRecords;
 use super::voucher_index::VoucherIndex;
 use crate::Replica;
 
@@ -51,6 +52,7 @@ pub(crate) struct Records {
     pub held: RecordSet,
     /// Disjoint from `held`. See [`super::sparse_records`].
     pub sparse: RecordSet,
+    pub examined: ExaminedRecords,
     /// The newest [`PrivateRecord::BackupWatermark`].
     pub watermark: Option<RecordNumber>,
     pub vouchers: VoucherIndex,
@@ -255,10 +257,15 @@ impl Replica {
         self.apply_record(record);
     }
 
-    /// Applies every held record from `start` on again. An earlier release archives the kinds that it cannot decode, but its snapshot
+    /// Lists the numbers from `start` on of the held and the sparse records.
+    fn list_indexed_numbers(&self, start: RecordNumber) -> impl Iterator<Item = RecordNumber> + use<> {
+        self.records.collect_indexed_numbers().into_iter().flat_map(move |run| run.start.max(start)..run.end)
+    }
+
+    /// Applies every stored record from `start` on again. An earlier release archives the kinds that it cannot decode, but its snapshot
     /// has them neither among the public records nor in an index.
     pub(crate) fn reapply_records(&mut self, start: RecordNumber) {
-        for number in self.records.held.clone().into_iter().flat_map(|run| run.start.max(start)..run.end) {
+        for number in self.list_indexed_numbers(start) {
             self.read_record(number).inspect(|record| self.apply_record(record));
         }
     }
@@ -267,28 +274,25 @@ impl Replica {
     /// it advances. Returns whether none remain.
     pub(crate) fn reapply_public_records(&mut self, next_number: &mut RecordNumber, mut max_bytes: usize) -> bool {
         let start = *next_number;
-        for number in self.records.held.clone().into_iter().flat_map(|run| run.start.max(start)..run.end) {
+        for number in self.list_indexed_numbers(start) {
             if max_bytes == 0 {
                 return false;
             }
-            if let Some(record) = self.read_record(number) {
-                max_bytes = max_bytes.saturating_sub(record.value.measure_stored_bytes());
-                self.apply_public_record(&record);
-            }
+            let record = self.read_record(number).inspect(|record| self.apply_public_record(record));
+            max_bytes = max_bytes.saturating_sub(record.map_or(1, |record| record.value.measure_stored_bytes()));
             *next_number = number + 1;
         }
         true
     }
 
-    /// Applies the held records again that are under a key which is not in `old_keys`. Returns whether there are any.
+    /// Applies the stored records again that are under a key which is not in `old_keys`. Returns whether there are any.
     pub(crate) fn reapply_rekeyed_records(&mut self, old_keys: &BTreeSet<KeyId>) -> bool {
         let keys = self.get_ledger_keys().get_changed_keys().keys();
         let new_keys = BTreeSet::from_iter(keys.filter(|id| !old_keys.contains(id)).copied());
         let records = new_keys.iter().filter_map(|&id| self.directory.get_key_changes().find_record(id));
         let start = records.map(|record| record.value.number).min().unwrap_or(RecordNumber::MAX);
-        let numbers = Vec::from_iter(self.records.held.iter().flat_map(|run| run.start.max(start)..run.end));
         let mut has_applied = false;
-        for number in numbers {
+        for number in self.list_indexed_numbers(start) {
             if let Some(record) = self
                 .read_record(number)
                 .filter(|record| self.read_key_id(record).is_some_and(|id| new_keys.contains(&id)))

@@ -9,6 +9,7 @@ use cowbridge_protocol::{BackupWatermark, PrivateRecord, RECORD_CHAIN_LENGTH, Re
 use cowbridge_sync::RecordSet;
 
 use super::records::{Records, decode_record};
+use super::valley_snapshots::subtract_records;
 use crate::Replica;
 
 impl Records {
@@ -27,20 +28,15 @@ impl Replica {
         self.records.sparse.contains(&number)
     }
 
-    /// Returns the records below `end` that the node does not request.
+    /// Returns the records that the node does not request.
     ///
-    /// One valley's snapshot says nothing of the records that another valley needs. So sparse records count only below the
-    /// snapshots of all applied valleys.
-    pub(crate) fn collect_known_records(&self, end: RecordNumber) -> RecordSet {
-        let mut known = self.records.held.clone();
-        if self.has_sparse_records() {
-            let waived = 0..self.find_snapshot_record_end();
-            known.extend(self.records.sparse.overlapping(&waived).map(|run| run.start..run.end.min(waived.end)));
+    /// One valley's snapshot says nothing of the records that another valley needs. So a sparse record counts only if it is
+    /// known to be dead or kept, in every applied valley and for the charger itself.
+    pub(crate) fn collect_known_records(&self) -> RecordSet {
+        if !self.has_sparse_records() {
+            return self.records.held.clone();
         }
-        if end < RecordNumber::MAX {
-            known.remove(end..RecordNumber::MAX);
-        }
-        known
+        &self.records.held | &subtract_records(&self.collect_waived_records(), &self.collect_unavailable_records())
     }
 
     /// Returns a number, at least `previous_end`, below which other validators probably hold the same records.
@@ -82,8 +78,10 @@ impl Replica {
     /// Makes the held records below `end` sparse, after the archive has dropped some of them.
     pub(super) fn prune_records(&mut self, end: RecordNumber) {
         if end > 0 {
-            let Records { held, sparse, .. } = &mut self.records;
-            sparse.extend(held.overlapping(0..end).map(|run| run.start..run.end.min(end)));
+            let Records { held, sparse, examined, .. } = &mut self.records;
+            let pruned = RecordSet::from_iter(held.overlapping(0..end).map(|run| run.start..run.end.min(end)));
+            examined.insert_records(&pruned);
+            sparse.extend(pruned);
             held.remove(0..end);
             self.reinstall_snapshot_records();
         }

@@ -259,6 +259,9 @@ impl Replica {
         assert_eq!(Some(id), self.own_log, "a node writes only its own log");
         let mut postings = Vec::new();
         let result = self.apply_entry(id, entry, Authorizations::Verify(authorizations), &mut postings);
+        if let Err(Rejection::Pending(Dependency::Record(number))) = result {
+            self.request_pruned_record(number);
+        }
         let mut notices = std::mem::take(self.logs[id].content.get_notices_mut());
         self.collect_posting_notices(self.logs[id].expect_accounts().get_state(), &postings, &mut notices);
         *self.logs[id].content.get_notices_mut() = notices;

@@ -29,6 +29,10 @@ impl VoucherIndex {
         self.pages.get(hash).copied()
     }
 
+    pub(super) fn list_pages(&self) -> impl Iterator<Item = RecordNumber> {
+        self.pages.values().copied()
+    }
+
     pub(crate) fn get_blocked(&self) -> &BTreeSet<VoucherHash> {
         &self.blocked
     }

@@ -145,6 +145,7 @@ impl Store {
         }
         // The next snapshot removes the damaged frames from the journal.
         let is_salvaged = self.salvage_journal(&mut journal_bytes, replica, &mut convictions)?;
+        replica.load_examined_records()?;
         let is_upgrade = snapshot_version.is_some_and(|version| version < select_store_version(replica));
         if is_upgrade {
             replica.reapply_records(0);

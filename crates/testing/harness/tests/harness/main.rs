@@ -65,6 +65,7 @@ mod plan_closure;
 mod privacy;
 mod proofs;
 mod pruned_orders;
+mod pruned_records;
 mod pruned_validators;
 mod pruning;
 mod quiet_chargers;

@@ -27,7 +27,7 @@ const INN: ChargerId = ChargerId(4);
 const SUCCESSOR: ChargerId = ChargerId(5);
 const ALL: [u32; 6] = [0, 1, 2, 3, 4, 5];
 const MEMBER: DriverId = DriverId(0);
-const REDEEMED: Option<VoucherResult> = Some(VoucherResult::Redeemed { amount_wh: VOUCHER_WH, value_minor: 800 });
+pub const REDEEMED: Option<VoucherResult> = Some(VoucherResult::Redeemed { amount_wh: VOUCHER_WH, value_minor: 800 });
 
 fn issue_vouchers(voucher_count: u16) -> (Cooperative, Vec<VoucherTicket>) {
     let mut cooperative = Cooperative::new(&FOUNDING);
@@ -35,12 +35,12 @@ fn issue_vouchers(voucher_count: u16) -> (Cooperative, Vec<VoucherTicket>) {
     (cooperative, tickets)
 }
 
-fn type_code(ticket: &VoucherTicket) -> VoucherTicket {
+pub fn type_code(ticket: &VoucherTicket) -> VoucherTicket {
     ticket.code.to_string().parse().unwrap()
 }
 
 /// Returns the charger's answer for `ticket`, if one arrives within `byte_limit`.
-fn redeem_within(
+pub fn redeem_within(
     cooperative: &mut Cooperative,
     (phone, charger): (DriverId, ChargerId),
     ticket: &VoucherTicket,

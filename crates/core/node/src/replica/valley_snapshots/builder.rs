@@ -12,6 +12,7 @@ use cowbridge_protocol::{
 };
 use cowbridge_sync::RecordSet;
 
+use super::coverage::{collect_runs, subtract_records};
 use super::format::{
     DatedRequest, Header, LogExports, SnapshotReader, join_sections, list_anchor_lengths, seal_section,
 };
@@ -29,7 +30,7 @@ const MAX_REQUEST_AGE_MINUTES: u32 = 14 * 24 * 60;
 /// Why the node cannot build a snapshot now.
 #[derive(Debug)]
 pub(super) enum BuildFailure {
-    /// An entry cites this record, which the node has pruned.
+    /// This record is or may be live, and the node has pruned it.
     MissingRecord(RecordNumber),
     /// Entries, records or the previous snapshot are missing or damaged.
     MissingData,
@@ -59,6 +60,8 @@ pub(super) struct SnapshotBuilder {
     pub valley: ValleyIndex,
     pub scope: SnapshotScope,
     covered_records: RecordSet,
+    /// The covered records that the node may have pruned without a change to the result.
+    omissible_records: RecordSet,
     stage: Stage,
     logs: Vec<EncodedLog>,
     live_records: LiveRecords,
@@ -113,14 +116,15 @@ impl SnapshotBuilder {
     /// Returns `None` unless the node has applied the entries of `scope`, and has received exactly its records.
     pub fn new(valley: ValleyIndex, scope: &SnapshotScope, replica: &Replica) -> Option<Self> {
         scope.lengths.iter().all(|&(log, length)| length <= replica.get_applied_length(log)).then_some(())?;
-        let covered_records = replica.collect_known_records(scope.record_end);
+        let covered_records = replica.collect_buildable_records(valley, scope.record_end);
         (digest_records(&covered_records) == scope.records_digest).then(|| Self {
             valley,
             scope: scope.clone(),
+            live_records: LiveRecords::new(replica.is_complete_coverage(&covered_records)),
             covered_records,
+            omissible_records: RecordSet::new(),
             stage: Stage::BeginLog,
             logs: Vec::new(),
-            live_records: LiveRecords::default(),
             record_sections: Vec::new(),
         })
     }
@@ -184,28 +188,40 @@ impl SnapshotBuilder {
         Some(())
     }
 
-    /// Returns the covered records, without those that the base has found dead.
-    fn list_candidate_records(&self, replica: &Replica) -> RecordSet {
-        let subtract_dead_records = |base: SnapshotReader| {
-            let mut candidates = self.covered_records.clone();
-            base.header
-                .covered_records
-                .iter()
-                .filter(|run| !run.is_empty())
-                .for_each(|run| candidates.remove(run.clone()));
-            for section in 0..base.count_record_sections() {
-                let numbers = base.read_records(section)?.into_iter().map(|record| record.value.number);
-                candidates.extend(numbers.filter(|it| self.covered_records.contains(it)).map(|it| it..it + 1));
-            }
-            Some(candidates)
-        };
-        let is_earlier = |base: &SnapshotReader| {
+    /// Returns the records that `base` has found dead. If only the new snapshot is complete, that counts only for those
+    /// that cannot name the valley.
+    fn read_dead_records(&self, base: &SnapshotReader, replica: &Replica) -> Option<RecordSet> {
+        let mut dead = collect_runs(base.header.covered_records.iter().cloned());
+        if replica.is_complete_coverage(&self.covered_records) && !replica.is_complete_coverage(&dead) {
+            dead = &dead & &self.collect_earlier_records(replica);
+        }
+        for section in 0..base.count_record_sections() {
+            base.read_records(section)?.iter().for_each(|it| dead.remove(it.value.number..it.value.number + 1));
+        }
+        Some(dead)
+    }
+
+    /// Returns the numbers before the valley's first enrolment.
+    fn collect_earlier_records(&self, replica: &Replica) -> RecordSet {
+        collect_runs(std::iter::once(0..replica.find_first_valley_record(self.valley)))
+    }
+
+    /// Returns the covered records, without those that an earlier base has found dead. Sets `omissible_records`.
+    fn list_candidate_records(&mut self, replica: &Replica) -> RecordSet {
+        let base = replica.open_base(self.valley);
+        let dead = base.as_ref().and_then(|base| self.read_dead_records(base, replica));
+        let is_earlier = base.is_some_and(|base| {
             let scope = &base.descriptor.scope;
             scope.record_end <= self.scope.record_end
                 && scope.lengths.iter().all(|&(log, length)| length <= self.scope.get_length(log))
-        };
-        let base = replica.open_base(self.valley).filter(is_earlier);
-        base.and_then(subtract_dead_records).unwrap_or_else(|| self.covered_records.clone())
+        });
+        match dead {
+            Some(dead) if is_earlier => return subtract_records(&self.covered_records, &dead),
+            Some(dead) => self.omissible_records = dead,
+            // Every other valley's snapshot lists those of them that are live here.
+            None => self.omissible_records = self.collect_earlier_records(replica),
+        }
+        self.covered_records.clone()
     }
 
     fn select_records(&mut self, mut remaining: RecordSet, replica: &Replica) -> Result<Stage, BuildFailure> {
@@ -217,8 +233,11 @@ impl SnapshotBuilder {
                     let content = record.value.read_private(directory.get_network(), replica.get_ledger_keys());
                     self.live_records.add_record(number, content, is_in_valley);
                 }
-                None if replica.is_sparse_record(number) => {}
-                None => return Err(BuildFailure::MissingData),
+                None if replica.has_damage() || !replica.is_sparse_record(number) => {
+                    return Err(BuildFailure::MissingData);
+                }
+                None if self.omissible_records.contains(&number) => {}
+                None => return Err(BuildFailure::MissingRecord(number)),
             }
             end = number + 1;
         }

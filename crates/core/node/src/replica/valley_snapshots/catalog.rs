@@ -8,6 +8,7 @@ use std::io;
 use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{MAX_VALLEY_SNAPSHOT_BYTES, ReleasePiece, SnapshotDescriptor, SnapshotScope};
 use cowbridge_storage::{Disk, StorageError, load_value, save_value};
+use cowbridge_sync::RecordSet;
 use serde::{Deserialize, Serialize};
 
 use super::proposals::{MIN_MISDATING_ROUNDS, count_entries};
@@ -46,6 +47,10 @@ pub(super) struct ValleyCatalog {
     pub failed_round: Option<u32>,
     /// The round of the snapshot whose records the node has taken in since its start.
     pub installed_round: Option<u32>,
+    /// The gaps below the end of that snapshot's records.
+    pub uncovered_records: RecordSet,
+    /// The node builds the valley's next snapshot.
+    pub is_validated: bool,
     /// Until this time the node requests snapshots for other chargers.
     pub relay_end_time: i64,
     /// While the node waits to start from the newest snapshot: its contacts since the last piece.
@@ -77,6 +82,8 @@ impl ValleyCatalog {
             is_base_missing: Cell::default(),
             failed_round: None,
             installed_round: None,
+            uncovered_records: RecordSet::new(),
+            is_validated: false,
             relay_end_time: i64::MIN,
             waiting_contact_count: None,
         }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, Record, RecordNumber, SnapshotDescriptor, ValleyIndex};
-use cowbridge_sync::RecordSet;
+use cowbridge_protocol::{ChargerId, Record, SnapshotDescriptor, ValleyIndex};
 
+use super::coverage::collect_runs;
 use super::format::list_anchor_lengths;
 use crate::{Replica, ValleyState};
 
@@ -68,29 +68,23 @@ impl Replica {
         Some(Installation::Log { id, final_length, has_new_start: matches!(change, LogChange::Restart(_)) })
     }
 
-    /// Returns the number below which the base of `valley` covers every record that the node has. One that has arrived in a
-    /// gap of that base is not among its live records, and may still be live.
-    pub(crate) fn find_covered_record_end(&self, valley: ValleyIndex) -> Option<RecordNumber> {
-        let base = self.open_base(valley)?;
-        let covered = RecordSet::from_iter(base.header.covered_records.iter().filter(|run| !run.is_empty()).cloned());
-        let first_uncovered = self.records.collect_indexed_numbers().iter().find_map(|run| covered.gaps(run).next());
-        Some(first_uncovered.map_or(RecordNumber::MAX, |run| run.start).min(base.descriptor.scope.record_end))
-    }
-
     /// Takes in the records of one `section` of the base of `valley` that the node lacks. After the last section, it
     /// stops requesting the others that the base covers. Returns them, and whether more sections follow.
     pub(super) fn install_records(&mut self, valley: ValleyIndex, section: usize) -> Option<(Vec<Arc<Record>>, bool)> {
         let base = self.open_base(valley)?;
         let mut records = if base.count_record_sections() == 0 { Vec::new() } else { base.read_records(section)? };
         let has_more = section + 1 < base.count_record_sections();
-        let covered = if has_more { Vec::new() } else { base.header.covered_records };
+        let (covered, record_end) = (collect_runs(base.header.covered_records), base.descriptor.scope.record_end);
         records.retain(|record| self.lacks_record(record.value.number));
         // An unreadable record would be in no index. Its key is on its way, and the next round tries again.
         let record_count = records.len();
         self.remove_unreadable_records(&mut records);
         (records.len() == record_count).then_some(())?;
         records.iter().for_each(|record| self.insert_sparse_record(record));
-        covered.into_iter().filter(|run| !run.is_empty()).for_each(|run| self.waive_records(run));
+        if !has_more {
+            self.open_catalog(valley).uncovered_records = covered.gaps(&(0..record_end)).collect();
+            covered.into_iter().for_each(|run| self.waive_records(run));
+        }
         Some((records, has_more))
     }
 }

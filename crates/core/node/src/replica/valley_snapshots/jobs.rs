@@ -34,6 +34,7 @@ impl Replica {
         if self.own_log.is_none() || !self.directory.can_write_format(LedgerFormat::VERSION_4) {
             return Ok(SnapshotStep::Idle);
         }
+        self.save_examined_records()?;
         let round = self.directory.get_roster().compute_round(time);
         if let Some(job) = self.valley_snapshots.job.take() {
             return self.advance_job(job, round);
@@ -80,9 +81,9 @@ impl Replica {
 
     /// Selects what to build: the newest certified snapshot, else a proposed one, else the node's own proposal.
     fn find_build(&mut self, valley: ValleyIndex, is_validated: bool, round: u32) -> Option<Job> {
-        if is_validated {
-            // A signer notes proposals there.
-            self.open_catalog(valley);
+        // A signer notes proposals in the catalog.
+        if is_validated || self.find_catalog(valley).is_some() {
+            self.open_catalog(valley).is_validated = is_validated;
         }
         let catalog = self.find_catalog(valley).filter(|catalog| catalog.failed_round != Some(round))?;
         let unbuilt = catalog.get_newest().filter(|&newest| self.find_base_snapshot(valley) != Some(newest));

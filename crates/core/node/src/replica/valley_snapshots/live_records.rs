@@ -1,13 +1,14 @@
 //! Selects the office records that a valley needs after its snapshot. Certificates commit to the result, so the rule must
-//! never change.
+//! change only with the ledger format.
 //!
 //! A record that is not live in one snapshot is not live in any later one, unless an entry cites it. So a validator that has
-//! started from a snapshot, or has pruned, selects the same records as one that holds them all.
+//! started from a snapshot, or has pruned, selects the same records as one that holds them all. The exception is a valley's
+//! first [complete](super::coverage) snapshot.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cowbridge_ledger::{LogState, PostingKind};
-use cowbridge_protocol::{ChargerId, DriverId, PrivateRecord, RecordNumber};
+use cowbridge_protocol::{ChargerId, DriverId, GrantKind, PrivateRecord, RecordNumber};
 
 use crate::AppliedEntry;
 
@@ -26,9 +27,16 @@ pub(super) struct LiveRecords {
     keys: BTreeMap<DriverId, RecordNumber>,
     allowances: BTreeMap<ChargerId, RecordNumber>,
     watermark: Option<RecordNumber>,
+    is_complete: bool,
+    /// In a complete snapshot, for each driver with a recall in the valley: the latest top-up after one, which makes it void.
+    top_ups: BTreeMap<DriverId, Option<RecordNumber>>,
 }
 
 impl LiveRecords {
+    pub fn new(is_complete: bool) -> Self {
+        Self { is_complete, ..Self::default() }
+    }
+
     /// Takes the state that the snapshot holds. Validators check signatures against the keys that it has bound.
     pub fn add_bound_keys(&mut self, state: &LogState) {
         let accounts = (0..state.count_accounts()).filter_map(|index| state.get_resident_account(index));
@@ -62,6 +70,9 @@ impl LiveRecords {
     ) {
         match content {
             Some(PrivateRecord::Grant(grant)) => {
+                if matches!(grant.kind, GrantKind::TopUp { .. }) {
+                    self.top_ups.entry(grant.driver).and_modify(|latest| *latest = Some(number));
+                }
                 for (charger, total_wh) in grant.totals_wh.into_iter().filter(|&(charger, _)| is_in_valley(charger)) {
                     if Some(&total_wh) > self.deposits_wh.get(&(grant.driver, charger)) {
                         let mut candidate = Some((total_wh, number));
@@ -77,6 +88,10 @@ impl LiveRecords {
                 self.allowances.extend(chargers.map(|charger| (charger, number)));
             }
             Some(PrivateRecord::Recall(recall)) if !recall.limits_wh.iter().any(|&(it, _)| is_in_valley(it)) => {}
+            Some(PrivateRecord::Recall(recall)) if self.is_complete => {
+                self.top_ups.entry(recall.driver).or_default();
+                self.keep_record(number);
+            }
             Some(PrivateRecord::VoucherPage(page)) if !is_in_valley(page.charger) => {}
             Some(PrivateRecord::VoucherBlock(block)) if !is_in_valley(block.charger) => {}
             Some(PrivateRecord::BackupWatermark(_)) => self.watermark = Some(number),
@@ -92,6 +107,7 @@ impl LiveRecords {
     pub fn into_numbers(mut self, record_end: RecordNumber) -> Vec<RecordNumber> {
         self.numbers.extend(self.grants.into_values().flatten().flatten().map(|(_, number)| number));
         self.numbers.extend(self.keys.into_values().chain(self.allowances.into_values()).chain(self.watermark));
+        self.numbers.extend(self.top_ups.into_values().flatten());
         self.numbers.range(..record_end).copied().collect()
     }
 }

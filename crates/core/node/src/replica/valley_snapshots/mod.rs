@@ -6,6 +6,7 @@
 
 mod builder;
 mod catalog;
+mod coverage;
 mod format;
 mod installation;
 mod jobs;
@@ -20,6 +21,7 @@ use cowbridge_storage::StorageError;
 
 pub use self::catalog::VALLEY_SNAPSHOT_FILE;
 use self::catalog::{Catalog, ValleyCatalog};
+pub(super) use self::coverage::{collect_runs, subtract_records};
 use self::format::{LogExports, SnapshotReader};
 pub(crate) use self::installation::Installation;
 use self::jobs::Job;
@@ -190,11 +192,11 @@ impl Replica {
         self.read_base_exports(source.log, source.sequence)?.1.find_transfer(source.sequence)
     }
 
-    /// Returns the number below which the snapshots stand for all records: the least end among the applied valleys.
-    pub(super) fn find_snapshot_record_end(&self) -> RecordNumber {
-        let applied = self.list_catalogs().filter(|&(valley, _)| self.needs_records(valley));
-        let descriptors = applied.filter_map(|(_, it)| it.find_base(true).map(|(base, _)| base).or(it.get_newest()));
-        descriptors.map(|descriptor| descriptor.scope.record_end).min().unwrap_or(RecordNumber::MAX)
+    /// Returns whether the node has taken in some sections of a base's records, and knows nothing of the later ones yet.
+    pub(super) fn is_installing_first_records(&self) -> bool {
+        let Some(Job::InstallRecords(valley, _, 1..)) = self.valley_snapshots.job else { return false };
+        let last_number = self.find_base_snapshot(valley).and_then(|base| base.scope.record_end.checked_sub(1));
+        last_number.is_some_and(|number| !self.records.collect_indexed_numbers().contains(&number))
     }
 
     /// Returns the numbers in one section of the records of the base of `valley`, and whether more sections follow.

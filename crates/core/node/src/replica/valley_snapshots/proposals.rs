@@ -9,6 +9,7 @@ use cowbridge_protocol::{
 
 use super::builder::digest_records;
 use super::catalog::is_superseded;
+use super::coverage::subtract_records;
 use crate::{Replica, Verdict};
 
 /// Five weeks.
@@ -47,18 +48,35 @@ impl Replica {
         let mut lengths = Vec::from_iter(logs.map(|&log| (log, get_length(log))).filter(|&(_, length)| length > 0));
         lengths.sort_unstable();
         let previous_end = previous.map_or(0, |previous| previous.scope.record_end);
-        let record_end = self.find_settled_record_end(previous_end);
-        let records = self.collect_known_records(record_end);
+        let record_end =
+            self.find_settled_record_end(previous.map_or_else(|| self.find_selected_record_end(), |_| previous_end));
+        let records = self.collect_buildable_records(valley, record_end);
+        // It waits for the sparse records that it has requested again.
+        subtract_records(&self.records.sparse, &records)
+            .first()
+            .is_none_or(|run| run.start >= record_end)
+            .then_some(())?;
+        let is_first_complete = self.is_complete_coverage(&records) && !self.has_complete_snapshot(valley);
         let scope = SnapshotScope { round, lengths, record_end, records_digest: digest_records(&records) };
         let is_worthwhile = previous.map_or(!scope.lengths.is_empty(), |previous| {
             let new_runs = records.iter().map(|run| run.end.saturating_sub(run.start.max(previous_end)));
             let new_bytes = count_entries(&scope).saturating_sub(count_entries(&previous.scope)) * ENTRY_BYTES
                 + new_runs.sum::<RecordNumber>() * RECORD_BYTES;
             // No checkpoint can name a misdated snapshot, so no new charger can start from it.
-            (new_bytes * MIN_CHANGE_DIVISOR >= previous.file.size.into() || is_misdated(previous, round))
+            (new_bytes * MIN_CHANGE_DIVISOR >= previous.file.size.into()
+                || is_misdated(previous, round)
+                || is_first_complete)
                 && previous.scope.lengths.iter().all(|&(log, length)| length <= scope.get_length(log))
         });
         is_worthwhile.then_some(scope)
+    }
+
+    /// Returns the number up to which other valleys' snapshots have selected the records that the node has kept. A first
+    /// snapshot that ends earlier would need the keys and the watermark that those have dropped.
+    fn find_selected_record_end(&self) -> RecordNumber {
+        let valleys =
+            self.list_catalogs().filter(|&(valley, _)| self.has_sparse_records() && self.needs_records(valley));
+        valleys.filter_map(|(valley, _)| Some(self.find_base_snapshot(valley)?.scope.record_end)).max().unwrap_or(0)
     }
 
     /// Returns the snapshot's commitment for the draft `checkpoint`.

@@ -19,13 +19,14 @@ impl Replica {
     fn is_download_needed(&self, valley: ValleyIndex, catalog: &ValleyCatalog, round: u32) -> bool {
         let Some(newest @ SnapshotDescriptor { scope, .. }) = catalog.get_newest() else { return false };
         let has_other_records =
-            || digest_records(&self.collect_known_records(scope.record_end)) != scope.records_digest;
-        let has_lost_base = || {
+            || digest_records(&self.collect_buildable_records(valley, scope.record_end)) != scope.records_digest;
+        // Only the snapshot has the valley's live records among the sparse ones.
+        let lacks_base = || {
             self.find_base_snapshot(valley).is_none()
-                && scope.lengths.iter().any(|&(log, _)| self.get_start_length(log) > 0)
+                && (self.has_sparse_records() || scope.lengths.iter().any(|&(log, _)| self.get_start_length(log) > 0))
         };
         catalog.is_base_missing.get()
-            || self.needs_records(valley) && has_lost_base()
+            || self.needs_records(valley) && lacks_base()
             || self.get_valley_target(valley) != ValleyState::Certified && self.is_start_needed(newest, round)
             || self.needs_records(valley)
                 && round >= scope.round.saturating_add(STALE_AGE_ROUNDS)
