@@ -18,6 +18,7 @@ use crate::debts::{Loans, track_loan};
 use crate::late_sales::{
     AcceptedRedemptions, AcceptedSales, LateDebtChanges, sum_late_debt_wh, sum_late_redeemed_wh, sum_late_spending_wh,
 };
+use crate::redemption_index::RedemptionIndex;
 use crate::{AbandonedLogs, Debts, LogEnding, Office, OfficeError, PendingLogs};
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
@@ -122,6 +123,8 @@ pub(crate) struct Books {
     /// Indexed by charger: the state after the final entries that have been applied.
     pub states: Vec<LogState>,
     pub loans: Loans,
+    /// Of the entries in `states`.
+    pub redemption_indexes: HashMap<ChargerId, RedemptionIndex>,
     /// The latest assessment of each driver's credit at a stopped log. It stands while the quorum's statements, which
     /// the node keeps only in memory, are missing.
     pub doubts_wh: HashMap<(DriverId, ChargerId), i64>,
@@ -265,10 +268,12 @@ impl Office {
 
     /// Returns whether the data directory has all final entries of `log`.
     fn catch_up_log(&mut self, log: ChargerId) -> bool {
-        let (replica, Books { states, loans, flows, revision, .. }) = (self.node.get_replica(), &mut self.books);
-        let state = &mut states[log];
+        let (replica, Books { states, loans, redemption_indexes, flows, revision, .. }) =
+            (self.node.get_replica(), &mut self.books);
+        let (state, redemption_index) = (&mut states[log], redemption_indexes.entry(log).or_default());
         let account_count = state.count_accounts();
         let is_replayed = replica.replay_final_entries(state, |entry: AppliedEntry| {
+            redemption_index.apply_entry(&entry, replica);
             for Posting { driver, kind } in entry.postings {
                 flows.get_flows_mut(log, *driver).outflow.apply(kind);
                 flows.revisions.insert(*driver, *revision);

@@ -43,7 +43,7 @@ impl<'a> Checkpoints<'a> {
         books.checkpoint_entry_count = count_entries(&books.states);
         let (office, books) = (&*self.office, &self.office.books);
         let (states, flows) = (Steps(books.states.iter(), office), Steps(books.flows.by_charger.iter(), office));
-        Some(encode(&(VERSION_6_PREFIX, states, flows, &books.loans)))
+        Some(encode(&(VERSION_6_PREFIX, states, flows, &books.loans, &books.redemption_indexes)))
     }
 
     /// Returns the state of each log, or none if `bytes` are malformed or ahead of the data directory.
@@ -52,14 +52,15 @@ impl<'a> Checkpoints<'a> {
         let is_held = |state: &LogState| {
             replica.has_log(state.get_log()) && state.get_length() <= replica.get_final_length(state.get_log())
         };
-        match bytes.strip_prefix(&VERSION_6_PREFIX).map(decode::<(Vec<LogState>, _, _)>) {
-            Some(Ok((states, flows, loans))) if states.iter().all(is_held) => {
+        match bytes.strip_prefix(&VERSION_6_PREFIX).map(decode::<(Vec<LogState>, _, _, _)>) {
+            Some(Ok((states, flows, loans, redemption_indexes))) if states.iter().all(is_held) => {
                 let guests = states.iter().flat_map(|state| state.get_vouchers().list_guests());
                 guests.for_each(|(driver, key)| self.office.registry.add_guest(driver, key));
                 (self.office.books.checkpoint_entry_count, self.office.books.is_current) =
                     (count_entries(&states), false);
                 (self.office.books.states, self.office.books.flows, self.office.books.loans) =
                     (states, FlowTable::new(flows), loans);
+                self.office.books.redemption_indexes = redemption_indexes;
                 self.office.books.terminal_vouchers.clear();
                 &self.office.books.states
             }

@@ -37,6 +37,7 @@ mod pending;
 mod phones;
 mod planning;
 mod recovery;
+mod redemption_index;
 mod registry;
 mod release_publisher;
 mod repayment_notifications;

@@ -3,16 +3,19 @@
 //! A code derives from the office's secret, its batch and its number, and every page states those. So an office with
 //! only its secret and the ledger can print any voucher again.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
+use cowbridge_node::AppliedEntry;
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    CODE_ALPHABET, ChargerId, Claim, DriverId, LedgerFormat, Operation, PrivateRecord, RecordMetadata, RecordNumber,
+    CODE_ALPHABET, ChargerId, Claim, DriverId, LedgerFormat, PrivateRecord, RecordMetadata, RecordNumber,
     VOUCHER_PAGE_LENGTH, VoucherBlock, VoucherCode, VoucherHash, VoucherPage, VoucherTicket, is_guest,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Destinations, Office, OfficeError, RecordStatus, Replacements};
+use crate::redemption_index::IndexedRedemption;
+use crate::{AccountReader, Destinations, Office, OfficeError, RecordStatus, Replacements};
 
 /// Keeps a block within the bytes that a short upload has for urgent records.
 const MAX_BLOCK_LENGTH: usize = 100;
@@ -39,8 +42,9 @@ pub struct PageTerms {
 pub struct RedemptionEntry {
     pub hash: VoucherHash,
     pub sequence: u32,
-    /// By the charger's clock, in whole minutes since the roster's start.
-    pub time: i64,
+    /// The grants that were signed before this time precede it. It is the end of the entry's minute by the charger's
+    /// clock, unless the log had cited a later record.
+    pub end_time: i64,
 }
 
 pub struct BatchOrder {
@@ -90,30 +94,24 @@ impl<'a> Vouchers<'a> {
         logs.map(|(log, vouchers)| (log, vouchers.list_redemptions()))
     }
 
-    /// Returns the entries of `log` that redeem `hashes`, as far as the office holds them. It reads the log backwards from
-    /// its last checked entry, so a recent redemption costs little.
-    pub fn locate_redemptions(self, log: ChargerId, mut hashes: HashSet<VoucherHash>) -> Vec<RedemptionEntry> {
-        let (replica, pages) = (self.office.node.get_replica(), &self.office.registry.vouchers.pages);
-        let states = replica.get_checked_state(log).into_iter().chain(self.office.books.states.get(log.to_index()));
-        let Some(state) = states.max_by_key(|state| state.get_length()) else { return Vec::new() };
-        let (mut minute, mut redemptions) = (state.get_minute(), Vec::new());
-        for (sequence, entry) in (0..state.get_length()).rev().map_while(|it| Some((it, replica.read_entry(log, it)?)))
+    /// Returns the entries of `log` that redeem `hashes`, final or not, as far as the office holds them.
+    pub fn locate_redemptions(self, log: ChargerId, hashes: &[VoucherHash]) -> Vec<RedemptionEntry> {
+        let (replica, books) = (self.office.node.get_replica(), &self.office.books);
+        let Some(mut index) = books.redemption_indexes.get(&log).map(Cow::Borrowed) else { return Vec::new() };
+        let length = replica.get_held_length(log);
+        if !hashes.iter().all(|hash| index.redemptions.contains_key(hash))
+            && let Some(hash) = replica.get_hash(log, length)
         {
-            let time = replica.get_directory().get_roster().start_time + 60 * i64::from(minute);
-            for operation in entry.operations.iter() {
-                if let Operation::RedeemVoucher { record, redemption, .. } = operation
-                    && let Some(hash) =
-                        pages.get(record).and_then(|page| page.hashes.get(usize::from(redemption.index)))
-                {
-                    redemptions.extend(hashes.take(hash).map(|hash| RedemptionEntry { hash, sequence, time }));
-                }
-            }
-            if hashes.is_empty() {
-                break;
-            }
-            minute = minute.wrapping_sub(entry.elapsed_minutes as u32);
+            let apply_entry = |entry: AppliedEntry| index.to_mut().apply_entry(&entry, replica);
+            self.office.node.replay_claim(&books.states[log], Claim { length, hash }, apply_entry);
         }
-        redemptions
+        let locate_redemption = |&hash| {
+            let &IndexedRedemption { sequence, minute, cited_record } = index.redemptions.get(&hash)?;
+            let end_time = replica.get_directory().get_roster().start_time + 60 * (i64::from(minute) + 1);
+            let citation_time = AccountReader::new(self.office).find_signing_time(cited_record).unwrap_or(0);
+            Some(RedemptionEntry { hash, sequence, end_time: end_time.max(citation_time + 1) })
+        };
+        hashes.iter().filter_map(locate_redemption).collect()
     }
 
     /// Returns the vouchers that the stopped `log` has redeemed on any branch that can become final or that the office

@@ -123,6 +123,9 @@ fn voucher_is_spent_in_the_order_of_its_redemption() {
         for arrives_at_once in [true, false] {
             let mut cooperative = Cooperative::new(1);
             cooperative.try_collect(0, ChargerId(5)).unwrap();
+            // An entry abbreviates the record numbers of a later epoch.
+            cooperative.remove_founding_lease();
+            cooperative.restart_office();
             let link = issue_voucher(&cooperative, 5, 2_000);
             cooperative.call(build_price(50, 30));
             for is_first in [true, false] {
@@ -144,6 +147,23 @@ fn voucher_is_spent_in_the_order_of_its_redemption() {
             );
         }
     }
+}
+
+#[test]
+fn slow_clock_moves_no_voucher_before_credit_that_its_log_has_deposited() {
+    let mut cooperative = Cooperative::new(1);
+    let link = issue_voucher(&cooperative, 5, 2_000);
+    cooperative.advance_time(10 * DAY_S);
+    cooperative.call(build_price(50, 30));
+    cooperative.buy_credit(0, ChargerId(5), "A", "25.00");
+    cooperative.charge_car(0, 5, 50_000);
+    cooperative.spread_updates();
+    cooperative.advance_time(-5 * DAY_S);
+    redeem_voucher(&mut cooperative, 5, &link);
+    cooperative.advance_time(5 * DAY_S);
+    cooperative.spread_updates();
+    let closing = cooperative.get_statement(0, None).closing;
+    assert_eq!((closing.credit_wh, closing.credit_minor), (50_000, 2_000));
 }
 
 /// A close returns 30 kWh that a grant has forgiven. The member's last purchase before it was at 0.60 a kWh.

@@ -1,7 +1,7 @@
 //! The one list of the credit that a driver has bought or been given: top-ups, make-goods and vouchers.
 //!
 //! Grants are in the order of their records. A voucher follows the grants that were signed up to the minute of its
-//! redemption, whichever of them reaches the office first.
+//! redemption, and those that its log had cited, whichever of them reaches the office first.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -54,20 +54,15 @@ impl<'a> Inflows<'a> {
 
     /// Places the redemptions whose entries have not been read yet, which includes those that release 0.5.0 has booked.
     pub fn order_redemptions(self, office: &Office) -> Result<()> {
-        let sql = "SELECT redemptions.charger, hash, driver, issue_time FROM voucher_redemptions AS redemptions
-                   CROSS JOIN voucher_hashes USING (hash) CROSS JOIN voucher_batches USING (batch) WHERE end_time IS NULL";
-        let mut logs = BTreeMap::<ChargerId, HashMap<VoucherHash, (DriverId, i64)>>::new();
-        for (charger, hash, driver, issue_time) in self.treasury.query_rows::<(_, ByteBuf, _, _)>(sql, [])? {
-            logs.entry(charger).or_default().insert(decode(&hash)?, (driver, issue_time));
+        let sql = "SELECT charger, hash, driver FROM voucher_redemptions WHERE end_time IS NULL";
+        let mut logs = BTreeMap::<ChargerId, HashMap<VoucherHash, DriverId>>::new();
+        for (charger, hash, driver) in self.treasury.query_rows::<(_, ByteBuf, _)>(sql, [])? {
+            logs.entry(charger).or_default().insert(decode(&hash)?, driver);
         }
-        for (log, rows) in logs {
-            for RedemptionEntry { hash, sequence, time } in
-                Vouchers::new(office).locate_redemptions(log, rows.keys().copied().collect())
-            {
-                let (driver, issue_time) = rows[&hash];
-                // A clock that is behind cannot date a redemption before the voucher's issue.
-                let end_time = (time + 60).max(issue_time);
-                let grants = &office.get_member(driver)?.grants;
+        for (log, drivers) in logs {
+            let hashes = Vec::from_iter(drivers.keys().copied());
+            for RedemptionEntry { hash, sequence, end_time } in Vouchers::new(office).locate_redemptions(log, &hashes) {
+                let grants = &office.get_member(drivers[&hash])?.grants;
                 let last_grant =
                     grants.iter().rfind(|grant| grant.time.unwrap_or(0) < end_time).map(|grant| grant.record);
                 let sql = "UPDATE voucher_redemptions SET (sequence, end_time, last_grant) = (?, ?, coalesce(?, -1))

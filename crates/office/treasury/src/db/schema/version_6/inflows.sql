@@ -1,5 +1,5 @@
 -- The entry of a redemption. Both are NULL until a refresh has read it. `last_grant` becomes the driver's highest record
--- among the grants that were signed before `end_time`, the end of that entry's minute.
+-- among the grants that were signed before `end_time`.
 ALTER TABLE voucher_redemptions ADD COLUMN sequence INTEGER;
 ALTER TABLE voucher_redemptions ADD COLUMN end_time INTEGER;
 CREATE INDEX undated_redemptions ON voucher_redemptions (charger) WHERE end_time IS NULL;
