@@ -127,13 +127,14 @@ fn check_history(seed: u64) -> Option<BTreeSet<&'static str>> {
 fn books_equal_the_model_after_each_step() {
     let read_number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let first_seed = read_number("FIRST_SEED", 0);
-    let seeds = first_seed..first_seed + read_number("SEED_COUNT", DEFAULT_SEED_COUNT);
+    let seed_count = read_number("SEED_COUNT", DEFAULT_SEED_COUNT);
+    let seeds = first_seed..first_seed + seed_count;
     let results: Vec<_> = seeds.into_par_iter().map(|seed| (seed, check_history(seed))).collect();
     let failed_seeds = Vec::from_iter(results.iter().filter(|(_, result)| result.is_none()).map(|(seed, _)| seed));
     assert!(failed_seeds.is_empty(), "failed_seeds={failed_seeds:?}");
     let names = BTreeSet::from_iter(results.into_iter().flat_map(|(_, result)| result.unwrap()));
     let missing_names = Vec::from_iter(GENERATED_ACTIONS.iter().filter(|name| !names.contains(*name)));
-    assert!(missing_names.is_empty(), "no history runs {missing_names:?}");
+    assert!(missing_names.is_empty() || seed_count < DEFAULT_SEED_COUNT, "no history runs {missing_names:?}");
 }
 
 /// An open bug, which `close_account` avoids by paying all refunds first. Remove both together with the bug.
