@@ -49,6 +49,7 @@ One file per design decision, by area: the problem, every option with its number
 - [Entropy coding of entries, top-ups and statements](decisions/gossip/entropy-coding.md)
 - [Office records in runs](decisions/gossip/record-runs.md)
 - [A format that can grow](decisions/gossip/format-growth.md)
+- [Ledger format 5 and wire version 5](decisions/gossip/format-5.md)
 - [Changing the ledger key](decisions/gossip/ledger-key.md)
 - [Values and payees in office records](decisions/gossip/record-values.md)
 - [Digests of valleys](decisions/gossip/valley-digests.md)

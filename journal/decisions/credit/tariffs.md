@@ -61,7 +61,7 @@ Three tariffs, assigned at random to 18,000 chargers, take 7.1 kB of records.
 
 ## Binding the logged rate to the quote
 
-It is still open. The lie gains the difference between two rates' shares of the debit, and without a confirmed loss never more than the cooperative's margin on that sale. None of these options was built.
+Format 5 has [the last option](../../bugs/0.6.0/signed-rate-and-date.md). The lie gains the difference between two rates' shares of the debit, and without a confirmed loss never more than the cooperative's margin on that sale.
 
 | Option | Bytes per session in the log | Verdict |
 | --- | --- | --- |
@@ -72,7 +72,7 @@ It is still open. The lie gains the difference between two rates' shares of the 
 | Check the entry's time | 0 | A tampered charger can hold its entries back until the night, and no entry names the connector |
 | The receipt signs the rate, and a false one convicts | 0 | We first took this for the best. But the receipt follows the payment, so a tampered charger signs the rate that it logs. The phone can detect that, but has no proof. A phone of release 0.4.0 cannot decode such a receipt |
 | The charger signs the quote | 0 | A link names no quote, so a driver could frame a host with the quote of an aborted purchase |
-| The driver signs each payment with its rate | 64 | The only option here that proves the agreed rate. Far over the limit |
+| The driver signs each payment with its rate | 64, until the entry is final | The only option here that proves the agreed rate. Chosen: a signature is an authorization, and final entries travel without those |
 
 ## Losses, and sales that change their host
 
@@ -90,7 +90,6 @@ The records select sales by date. So the office [signs them again](../../bugs/bo
 
 - Two connectors with different prices that alternate in one log need a selection for most sessions, which adds about one more byte to them.
 - Windows are times of day. There are none for weekdays, and no fee per session or minute.
-- The phone knows the quoted rate, but cannot read the entry, and a link of a hash chain cannot name a rate. So nothing ties the logged rate to the quoted one. A signed payment would, at 64 bytes per session.
 
 ## Review
 

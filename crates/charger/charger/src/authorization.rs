@@ -1,13 +1,14 @@
-//! The two ways in which a driver can authorize a payment.
+//! The ways in which a driver can authorize a payment.
 
 use cowbridge_ledger::Channel;
-use cowbridge_protocol::{CHANNEL_STEP_COUNT, Operation, Signed, SingleUsePayment, count_steps};
+use cowbridge_protocol::{CHANNEL_STEP_COUNT, Operation, PricedPayment, Signed, SingleUsePayment, count_steps};
 use cowbridge_sync::{Message, Payment};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Authorization<'a> {
     Link(&'a Payment),
     Signature(&'a Signed<SingleUsePayment>),
+    Priced(&'a Signed<PricedPayment>),
 }
 
 impl<'a> Authorization<'a> {
@@ -15,6 +16,7 @@ impl<'a> Authorization<'a> {
         match message {
             Message::Payment(payment) => Some(Self::Link(payment)),
             Message::SignedPayment(payment) => Some(Self::Signature(payment)),
+            Message::PricedPayment(payment) => Some(Self::Priced(payment)),
             _ => None,
         }
     }
@@ -23,6 +25,7 @@ impl<'a> Authorization<'a> {
         match self {
             Self::Link(payment) => payment.amount_wh,
             Self::Signature(payment) => payment.value.amount_wh,
+            Self::Priced(payment) => payment.value.amount_wh,
         }
     }
 
@@ -31,6 +34,7 @@ impl<'a> Authorization<'a> {
         let (number, position) = match self {
             Self::Link(payment) => (payment.channel_number, payment.position),
             Self::Signature(payment) => (payment.value.channel.number, CHANNEL_STEP_COUNT),
+            Self::Priced(payment) => (payment.value.channel.number, CHANNEL_STEP_COUNT),
         };
         position > 0 && (number, position) == (channel.number, channel.position.into())
     }
@@ -58,12 +62,16 @@ impl<'a> Authorization<'a> {
                 bytes.extend(payment.link);
             }
             Self::Signature(payment) => bytes.extend(payment.signature.as_bytes()),
+            Self::Priced(payment) => bytes.extend(payment.signature.as_bytes()),
         }
         let (amount_wh, is_signed) = (self.get_amount_wh(), matches!(self, Self::Signature(_)));
         operations.push(match (advanced_wh, is_signed) {
             (0, false) => Operation::Payment { account, amount_wh },
             _ => Operation::ExtendedPayment { account, amount_wh, advanced_wh, is_signed },
         });
+        // The node turns the minute into an offset, and omits the operation if the block has selected that already.
+        let minute = if let Self::Priced(payment) = self { Some(payment.value.pricing.minute as i32) } else { None };
+        operations.push(Operation::SelectSigning { minute_offset: minute });
         bytes
     }
 }

@@ -2,7 +2,7 @@
 
 use cowbridge_ledger::{Account, Rejection, Violation};
 use cowbridge_node::NodeError;
-use cowbridge_protocol::{CHANNEL_STEP_COUNT, DriverId, PublicKey, Receipt, ReceiptTerms};
+use cowbridge_protocol::{CHANNEL_STEP_COUNT, DriverId, LedgerFormat, PublicKey, Receipt, ReceiptTerms};
 use cowbridge_sync::{ChannelOffer, Customer, Offer, Refusal};
 
 use crate::authorization::Authorization;
@@ -84,9 +84,10 @@ impl Charger {
         }
         let (amount_wh, escrow_wh) = (payment.get_amount_wh(), draft.account.escrow_wh);
         let advanced_wh = amount_wh.saturating_sub(escrow_wh);
-        let admission = if !payment.continues_channel(&draft.account.channel)
-            || !self.is_quote_valid(price, connector, time)
-        {
+        let can_log_pricing = self.node.get_replica().get_directory().can_write_format(LedgerFormat::VERSION_5);
+        let admission = if matches!(payment, Authorization::Priced(_)) && !can_log_pricing {
+            Err(Refusal::OutOfService)
+        } else if !payment.continues_channel(&draft.account.channel) || !self.is_quote_valid(price, connector, time) {
             Err(Refusal::InvalidPayment)
         } else if amount_wh > self.limit_sale_wh(&draft, amount_wh) {
             Err(Refusal::NoEscrow)

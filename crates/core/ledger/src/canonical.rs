@@ -7,7 +7,7 @@
 use std::num::NonZeroU32;
 
 use cowbridge_protocol::codec::{Reader, append_encoding, require_range};
-use cowbridge_protocol::{CHANNEL_STEP_COUNT, ChannelId, ChargerId, DecodeError, DriverId, FaultReport};
+use cowbridge_protocol::{BlockRates, CHANNEL_STEP_COUNT, ChannelId, ChargerId, DecodeError, DriverId, FaultReport};
 use serde::{Deserialize, Serialize};
 
 use crate::state::Declarations;
@@ -23,6 +23,8 @@ enum Reports {
     None,
     Plain(DatedReport),
     WithFaults(Option<DatedReport>, Box<FaultReport>),
+    /// From format 5.
+    WithBlockRates(Option<DatedReport>, Option<Box<FaultReport>>, BlockRates),
 }
 
 fn encode_account(account: &Account, log: ChargerId, output: &mut Vec<u8>) {
@@ -89,17 +91,19 @@ impl LogState {
             advances,
             recalls,
             selected_epoch,
-            declarations: Declarations { last_report, format_3_start, deposit_base, key_selections, faults, vouchers },
+            declarations:
+                Declarations { last_report, format_3_start, deposit_base, key_selections, faults, vouchers, block_rates },
             plan_switches,
             unknown_escrows,
         } = self;
         assert!(unknown_escrows.is_none(), "log={log}: a partial state has no canonical encoding");
         let mut output = Vec::new();
         append_encoding(&mut output, &(log, length, minute, write_budget, selected_epoch, plan_switches));
-        let reports = match (*last_report, faults.clone()) {
-            (None, None) => Reports::None,
-            (Some(report), None) => Reports::Plain(report),
-            (report, Some(faults)) => Reports::WithFaults(report, faults),
+        let reports = match (*last_report, faults.clone(), block_rates.as_deref().cloned()) {
+            (None, None, None) => Reports::None,
+            (Some(report), None, None) => Reports::Plain(report),
+            (report, Some(faults), None) => Reports::WithFaults(report, faults),
+            (report, faults, Some(rates)) => Reports::WithBlockRates(report, faults, rates),
         };
         append_encoding(&mut output, &(reports, format_3_start, deposit_base, key_selections));
         append_encoding(&mut output, &(open_sessions, transfer_ends, advances, recalls, &**vouchers));
@@ -115,10 +119,11 @@ impl LogState {
         let (log, length, minute, write_budget, selected_epoch, plan_switches) = reader.read_value()?;
         let (reports, format_3_start, deposit_base, key_selections): (_, Option<NonZeroU32>, _, _) =
             reader.read_value()?;
-        let (last_report, faults) = match reports {
-            Reports::None => (None, None),
-            Reports::Plain(report) => (Some(report), None),
-            Reports::WithFaults(report, faults) => (report, Some(faults)),
+        let (last_report, faults, block_rates) = match reports {
+            Reports::None => (None, None, None),
+            Reports::Plain(report) => (Some(report), None, None),
+            Reports::WithFaults(report, faults) => (report, Some(faults), None),
+            Reports::WithBlockRates(report, faults, rates) => (report, faults, Some(rates.into())),
         };
         let (open_sessions, transfer_ends, advances, recalls) = reader.read_value()?;
         let vouchers = reader.read_value::<RedeemedVouchers>()?.into();
@@ -138,7 +143,15 @@ impl LogState {
             advances,
             recalls,
             selected_epoch,
-            declarations: Declarations { last_report, format_3_start, deposit_base, key_selections, faults, vouchers },
+            declarations: Declarations {
+                last_report,
+                format_3_start,
+                deposit_base,
+                key_selections,
+                faults,
+                vouchers,
+                block_rates,
+            },
             plan_switches,
             unknown_escrows: None,
         })

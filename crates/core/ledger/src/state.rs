@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use cowbridge_fba::{PlanId, PlanSwitch};
 use cowbridge_protocol::{
-    ChannelLink, ChargerId, ChargerReport, Directory, DriverId, Entry, Epoch, FaultReport, Hash, KeyId, LedgerFormat,
-    LinkRewind, Operation, PrivateRecord, RecordNumber, Signature, Signed, TransferOrder,
+    BLOCK_LENGTH, BlockRates, ChannelLink, ChargerId, ChargerReport, Directory, DriverId, Entry, Epoch, FaultReport,
+    Hash, KeyId, LedgerFormat, LinkRewind, Operation, PrivateRecord, RecordNumber, Signature, Signed, TransferOrder,
 };
 use serde::{Deserialize, Serialize};
 
@@ -175,6 +175,10 @@ pub struct Declarations {
     /// Only a [`LogState`] keeps it current. It is here because this is the one stored field that has versions.
     #[serde(skip)]
     pub(crate) vouchers: Arc<RedeemedVouchers>,
+    /// The selections in the block of the last entry, if that block has a `SelectSigning`. Like `vouchers`, only a
+    /// [`LogState`] keeps them current.
+    #[serde(skip)]
+    pub(crate) block_rates: Option<Arc<BlockRates>>,
 }
 
 impl Declarations {
@@ -282,6 +286,18 @@ impl LogState {
 
     pub fn get_minute(&self) -> u32 {
         self.minute
+    }
+
+    /// Returns the date of the last entry's payment, in the unit of [`Self::get_minute`]: the one that its driver has
+    /// signed, or else the entry's.
+    pub fn get_sale_minute(&self) -> u32 {
+        self.declarations.block_rates.as_ref().map_or(self.minute, |rates| rates.get_sale_minute(self.minute))
+    }
+
+    /// Returns the selections that hold for the next entry, if its block has a `SelectSigning`.
+    #[inline]
+    pub fn get_block_rates(&self) -> Option<&Arc<BlockRates>> {
+        self.declarations.block_rates.as_ref().filter(|_| !self.length.is_multiple_of(BLOCK_LENGTH))
     }
 
     pub fn get_write_budget(&self) -> u32 {

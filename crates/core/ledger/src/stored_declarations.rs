@@ -1,7 +1,7 @@
 //! How a snapshot stores a log's [`Declarations`]. Version 2 stored only an optional report,
 //! whose tags are the first two variants.
 
-use cowbridge_protocol::{ChargerReport, FaultReport, LedgerFormat, Resources, SoftwareVersion};
+use cowbridge_protocol::{BlockRates, ChargerReport, FaultReport, LedgerFormat, Resources, SoftwareVersion};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::state::Declarations;
@@ -21,15 +21,21 @@ enum StoredDeclarations {
     Version3(Declarations),
     WithFaults(Declarations, Box<FaultReport>),
     WithVouchers(Declarations, Option<Box<FaultReport>>, RedeemedVouchers),
+    WithBlockRates(Declarations, Option<Box<FaultReport>>, RedeemedVouchers, BlockRates),
 }
 
 pub fn serialize<S: Serializer>(declarations: &Declarations, serializer: S) -> Result<S::Ok, S::Error> {
     let vouchers = &*declarations.vouchers;
     let mut declarations = declarations.clone();
-    match declarations.faults.take() {
-        faults if !vouchers.is_empty() => StoredDeclarations::WithVouchers(declarations, faults, vouchers.clone()),
-        None => StoredDeclarations::Version3(declarations),
-        Some(faults) => StoredDeclarations::WithFaults(declarations, faults),
+    match (declarations.faults.take(), declarations.block_rates.take()) {
+        (faults, Some(rates)) => {
+            StoredDeclarations::WithBlockRates(declarations, faults, vouchers.clone(), (*rates).clone())
+        }
+        (faults, None) if !vouchers.is_empty() => {
+            StoredDeclarations::WithVouchers(declarations, faults, vouchers.clone())
+        }
+        (None, None) => StoredDeclarations::Version3(declarations),
+        (Some(faults), None) => StoredDeclarations::WithFaults(declarations, faults),
     }
     .serialize(serializer)
 }
@@ -53,6 +59,9 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Declara
         StoredDeclarations::WithFaults(declarations, faults) => Declarations { faults: Some(faults), ..declarations },
         StoredDeclarations::WithVouchers(declarations, faults, vouchers) => {
             Declarations { faults, vouchers: vouchers.into(), ..declarations }
+        }
+        StoredDeclarations::WithBlockRates(declarations, faults, vouchers, rates) => {
+            Declarations { faults, vouchers: vouchers.into(), block_rates: Some(rates.into()), ..declarations }
         }
     })
 }

@@ -6,13 +6,15 @@ mod recall;
 mod voucher;
 
 use std::num::NonZeroU32;
+use std::sync::Arc;
 
 use cowbridge_fba::{PlanId, PlanSwitch};
 use cowbridge_protocol::codec::Reader;
 use cowbridge_protocol::{
-    AllowanceTerms, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, ChargerReport, DriverId, Entry, Epoch,
-    FaultReport, KeyId, LinkRewind, OPENED_ACCOUNT, Operation, PrivateRecord, PublicKey, RateSelection, RecordNumber,
-    Signable, Signature, Signed, SingleUsePayment, TransferOrder, count_steps,
+    AllowanceTerms, BlockRates, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, ChargerReport, DriverId,
+    Entry, Epoch, FaultReport, KeyId, LinkRewind, OPENED_ACCOUNT, Operation, PricedPayment, PrivateRecord, PublicKey,
+    RateSelection, RecordNumber, SalePricing, Signable, Signature, Signed, SingleUsePayment, TransferOrder,
+    count_steps,
 };
 
 use crate::{
@@ -33,7 +35,8 @@ const MAX_SESSION_EARNINGS: u32 = 320;
 const ALLOWANCE_CITATION_COST: u32 = 8;
 const ACCOUNT_COST: u32 = 8;
 const EPOCH_SELECTION_COST: u32 = 8;
-const RATE_SELECTION_COST: u32 = 4;
+/// Of a rate, or of what authorizes payments.
+const SELECTION_COST: u32 = 4;
 const REPORT_COST: u32 = 16;
 const PAYMENT_COST: u32 = 32;
 const SIGNED_OPERATION_COST: u32 = 96;
@@ -87,6 +90,8 @@ pub(crate) struct Transition<'a, C> {
     format_3_start: Option<NonZeroU32>,
     report: Option<ChargerReport>,
     faults: Option<Box<FaultReport>>,
+    /// What the entry's payment must have signed, if its block has selected that.
+    pricing: Option<SalePricing>,
     has_payment: bool,
     has_transfer_out: bool,
     /// The index that [`OPENED_ACCOUNT`] stands for.
@@ -110,6 +115,7 @@ impl<'a, C: Citations> Transition<'a, C> {
                 Authorizations::Verify(bytes) | Authorizations::Known(bytes) => Some(Reader::new(bytes)),
                 Authorizations::Absent => None,
             },
+            pricing: None,
             has_payment: false,
             has_transfer_out: false,
             opened_account: None,
@@ -121,7 +127,9 @@ impl<'a, C: Citations> Transition<'a, C> {
         if self.state.is_ended() {
             return Err(Violation::EndedLog.into());
         }
-        let posting_count = postings.len();
+        let (posting_count, block_rates) = (postings.len(), self.compute_block_rates(entry));
+        let minute = self.state.minute.wrapping_add_signed(entry.elapsed_minutes);
+        self.pricing = block_rates.as_ref().and_then(|rates| rates.find_signed_pricing(minute));
         let result = entry
             .operations
             .iter()
@@ -133,7 +141,8 @@ impl<'a, C: Citations> Transition<'a, C> {
             return result;
         }
         self.state.length += 1;
-        self.state.minute = self.state.minute.wrapping_add_signed(entry.elapsed_minutes);
+        self.state.minute = minute;
+        self.state.declarations.block_rates = block_rates;
         self.state.write_budget = self.write_budget;
         self.state.selected_epoch = self.selected_epoch;
         self.state.declarations.deposit_base = self.deposit_base;
@@ -145,6 +154,21 @@ impl<'a, C: Citations> Transition<'a, C> {
             self.state.declarations.last_report = Some(DatedReport { report, minute: self.state.minute });
         }
         Ok(())
+    }
+
+    /// Returns the block's selections after `entry`, or `None` if the block has no `SelectSigning` up to there.
+    #[inline]
+    fn compute_block_rates(&self, entry: &Entry) -> Option<Arc<BlockRates>> {
+        let mut rates = self.state.get_block_rates().cloned();
+        let changes_rates = |operation: &Operation| match operation {
+            Operation::SelectSigning { .. } => true,
+            Operation::SelectRate(_) => rates.is_some(),
+            _ => false,
+        };
+        if entry.operations.iter().any(changes_rates) {
+            Arc::make_mut(rates.get_or_insert_default()).push_entry(entry);
+        }
+        rates
     }
 
     fn roll_back(self) {
@@ -182,6 +206,7 @@ impl<'a, C: Citations> Transition<'a, C> {
             Operation::SelectKey(id) => return self.select_key(id),
             Operation::SwitchPlan { record } => return self.switch_plan(self.resolve_record(record)),
             Operation::SelectRate(selection) => return self.select_rate(selection),
+            Operation::SelectSigning { .. } => return Ok(self.spend_budget(SELECTION_COST)?),
             Operation::EndLog => return Ok(self.end_log()?),
             Operation::ContinueLog(_) if self.state.length == 0 => return Ok(()),
             Operation::ContinueLog(_) => return Err(Violation::MisplacedContinuation.into()),
@@ -210,7 +235,9 @@ impl<'a, C: Citations> Transition<'a, C> {
         let driver = posting.driver;
         postings.push(posting);
         postings.extend(self.repay_debt(driver));
-        if matches!(operation, Operation::ExtendedPayment { is_signed: true, .. }) {
+        if matches!(operation, Operation::ExtendedPayment { is_signed: true, .. })
+            || self.pricing.is_some() && operation.is_payment()
+        {
             postings.push(Posting { driver, kind: PostingKind::SignPayment });
         }
         Ok(())
@@ -222,6 +249,7 @@ impl<'a, C: Citations> Transition<'a, C> {
             | Operation::SelectFormat
             | Operation::SelectKey(_)
             | Operation::SelectRate(_)
+            | Operation::SelectSigning { .. }
             | Operation::EndLog
             | Operation::ContinueLog(_)
             | Operation::Report(_)
@@ -378,7 +406,7 @@ impl<'a, C: Citations> Transition<'a, C> {
         {
             return Err(Dependency::Record(id.record).into());
         }
-        Ok(self.spend_budget(RATE_SELECTION_COST)?)
+        Ok(self.spend_budget(SELECTION_COST)?)
     }
 
     fn resolve_record(&self, offset: RecordNumber) -> RecordNumber {
@@ -451,7 +479,7 @@ impl<'a, C: Citations> Transition<'a, C> {
         }
         self.spend_budget(PAYMENT_COST)?;
         self.debit_account(account, amount_wh)?;
-        if is_signed {
+        if is_signed || self.pricing.is_some() {
             self.spend_channel_number(account, amount_wh)?
         } else {
             self.spend_links(account, amount_wh)?
@@ -486,7 +514,11 @@ impl<'a, C: Citations> Transition<'a, C> {
         self.spend_budget(PAYMENT_SIGNATURE_COST)?;
         let number = account.channel.number.checked_add(1).ok_or(Violation::ChannelExhausted(account.driver))?;
         account.channel = Channel { number, position: CHANNEL_STEP_COUNT as u16, ..Channel::default() };
-        self.check_signature(account, &SingleUsePayment { channel: self.get_channel_id(account), amount_wh })
+        let channel = self.get_channel_id(account);
+        match self.pricing {
+            Some(pricing) => self.check_signature(account, &PricedPayment { channel, amount_wh, pricing }),
+            None => self.check_signature(account, &SingleUsePayment { channel, amount_wh }),
+        }
     }
 
     fn transfer_out(

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::block_hash::{compress_block, read_words, write_words};
-use crate::{ChargerId, DriverId, LinkRewind, SecretKey, Signable};
+use crate::{ChargerId, DriverId, LinkRewind, RateId, SecretKey, Signable};
 
 /// Energy authorized by one link.
 pub const STEP_WH: u32 = 100;
@@ -108,6 +108,27 @@ pub struct SingleUsePayment {
 
 impl Signable for SingleUsePayment {
     const DOMAIN: &'static str = "cowbridge single-use payment v1";
+}
+
+/// A [`SingleUsePayment`] that also fixes the rate and the date at which the office books it.
+#[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct PricedPayment {
+    pub channel: ChannelId,
+    pub amount_wh: u32,
+    pub pricing: SalePricing,
+}
+
+impl Signable for PricedPayment {
+    const DOMAIN: &'static str = "cowbridge priced payment v1";
+}
+
+/// What decides the energy, the payout and the VAT of a debit.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct SalePricing {
+    /// `None` is the base price.
+    pub rate: Option<RateId>,
+    /// Since the roster's start time.
+    pub minute: u32,
 }
 
 #[cfg(test)]

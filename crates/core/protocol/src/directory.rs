@@ -235,6 +235,12 @@ impl Directory {
         self.activations.iter().filter(move |&(_, &format)| format >= min_format).map(|(&number, _)| number)
     }
 
+    /// Returns the record that activates [`Self::get_active_format`], unless every party has it from the founding.
+    pub fn find_activation_record(&self) -> Option<&Arc<Record>> {
+        let (&number, _) = self.activations.iter().max_by_key(|&(_, format)| format)?;
+        self.get_public_record(number).filter(|record| !record.is_founding())
+    }
+
     pub fn get_key_changes(&self) -> &KeyChanges {
         &self.key_changes
     }

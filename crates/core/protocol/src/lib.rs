@@ -74,7 +74,8 @@ pub use backup_watermark::BackupWatermark;
 pub use cache::SharedCache;
 pub use certificate::{Certificate, CheckpointSignature, WireCertificate};
 pub use channel::{
-    CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, LinkCache, STEP_WH, SingleUsePayment, count_steps,
+    CHANNEL_STEP_COUNT, ChannelId, ChannelLink, ChannelOpening, LinkCache, PricedPayment, STEP_WH, SalePricing,
+    SingleUsePayment, count_steps,
 };
 pub use checkpoint::{
     Checkpoint, CheckpointHead, CheckpointRank, Commitment, CommitmentTag, MAX_CHECKPOINT_LOG_COUNT, ROUND_MINUTES,

@@ -147,6 +147,12 @@ pub enum Operation {
         record: RecordNumber,
         redemption: Box<crate::Redemption>,
     },
+    /// States what authorizes this entry's payment, and the later ones in its block. With `Some`, it is the signature of
+    /// a [`PricedPayment`](crate::PricedPayment), whose minute is the entry's plus `minute_offset`. See
+    /// [`Entry::abbreviate_signing`]. It needs format 5.
+    SelectSigning {
+        minute_offset: Option<i32>,
+    },
 }
 
 impl Operation {
@@ -243,6 +249,24 @@ impl Entry {
                 _ => {}
             }
         }
+    }
+
+    /// Replaces the signed minute in a `SelectSigning` by its offset from the entry's, and removes the operation if that
+    /// equals `selected_offset`, the block's. `previous_minute` is that of the entry before. An entry moves by up to a
+    /// minute to keep the offset, because the payment can arrive in the minute after its handshake.
+    pub fn abbreviate_signing(&mut self, previous_minute: u32, selected_offset: Option<i32>) {
+        self.operations.retain_mut(|operation| {
+            let Operation::SelectSigning { minute_offset } = operation else { return true };
+            *minute_offset = minute_offset.map(|signed_minute| {
+                let signed_elapsed = signed_minute.wrapping_sub_unsigned(previous_minute);
+                let elapsed = signed_elapsed.wrapping_sub(selected_offset.unwrap_or(0));
+                if elapsed >= 0 && elapsed.abs_diff(self.elapsed_minutes) <= 1 {
+                    self.elapsed_minutes = elapsed;
+                }
+                signed_elapsed.wrapping_sub(self.elapsed_minutes)
+            });
+            *minute_offset != selected_offset
+        });
     }
 
     /// Returns the format of the entry after this one, if this one has `format`.

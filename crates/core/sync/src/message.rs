@@ -136,6 +136,8 @@ pub enum Message {
     SparseKeyPositions(Vec<(cowbridge_protocol::KeyId, crate::LogSet, crate::LogSet)>),
     /// Receipts of others, whose entries a node has awaited in vain. At most one such message goes each way.
     ReceiptCommitments(Vec<Signed<ReceiptCommitment>>),
+    /// In place of `Payment`, from wire version 5 on, where the rate or the date decides the payout.
+    PricedPayment(Signed<cowbridge_protocol::PricedPayment>),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -162,6 +164,7 @@ impl Message {
             Self::Customer(_)
                 | Self::Payment(_)
                 | Self::SignedPayment(_)
+                | Self::PricedPayment(_)
                 | Self::Orders(_)
                 | Self::Stops(_)
                 | Self::Vouchers(_)
@@ -178,6 +181,7 @@ impl Message {
             | Self::Offer(_)
             | Self::Payment(_)
             | Self::SignedPayment(_)
+            | Self::PricedPayment(_)
             | Self::Receipt(_)
             | Self::Refusal(_)
             | Self::AccountReport(_)

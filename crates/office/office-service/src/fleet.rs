@@ -84,6 +84,8 @@ impl Command for ActivateFormat {
 
     fn run(self, context: &mut Context) -> anyhow::Result<FleetReport> {
         FormatActivation::new(&mut context.books.office).activate_format(self.is_forced, context.time)?;
+        // A guest's wallet learns of the activation from the roster file.
+        context.directory.publish_genesis(&context.directory.build_genesis(&context.books.office, None)?)?;
         ListFleet.run(context)
     }
 }

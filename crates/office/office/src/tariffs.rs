@@ -276,12 +276,16 @@ impl<'a> TariffDrafts<'a> {
         schedule
     }
 
-    /// Returns the records of prices that follow the wallet's `last_record`.
+    /// Returns the records of prices that follow the wallet's `last_record`, and what makes a wallet
+    /// sign its rates and dates: the activation of the format, and any record of hosts' rates.
     pub(crate) fn list_answer_records(self, last_record: Option<RecordNumber>) -> Vec<Arc<Record>> {
         let directory = self.get_directory();
-        let numbers = directory.get_tariffs().list_price_records().filter(|&number| Some(number) > last_record);
+        let tariffs = directory.get_tariffs();
+        let host_record = tariffs.list_host_payouts().map(|(number, _)| number).next();
+        let numbers = tariffs.list_price_records().chain(host_record).filter(|&number| Some(number) > last_record);
         let newest = BTreeSet::from_iter(numbers).into_iter().rev().take(MAX_ANSWER_RECORD_COUNT).rev();
-        newest.filter_map(|number| directory.get_public_record(number).cloned()).collect()
+        let activation = directory.find_activation_record().filter(|_| tariffs.has_payout_records());
+        newest.filter_map(|number| directory.get_public_record(number)).chain(activation).cloned().collect()
     }
 
     /// A charger of an earlier format would sell at the base price.

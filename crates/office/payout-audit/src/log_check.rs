@@ -202,12 +202,20 @@ impl<'c, 'a> LogCheck<'c, 'a> {
     fn compare_with_log(&mut self, session: &BookedSession) -> Option<Sale> {
         let &BookedSession { sequence, start_time, paid_wh, share_index: index, close, .. } = session;
         let scan = self.scan.filter(|scan| scan.start <= sequence)?;
-        let Some(&sale) = scan.sales.get(&sequence) else {
+        let Some(mut sale) = scan.sales.get(&sequence).copied() else {
             if sequence < scan.end || self.is_scan_complete(index) {
                 self.add_entry(ItemKind::WrongSession, index, sequence, || "the log has no such payment".into());
             }
             return None;
         };
+        if start_time != sale.start_time && start_time == sale.entry_time {
+            let signed_time = std::mem::replace(&mut sale.start_time, start_time);
+            self.add_entry(ItemKind::UnscheduledRate, index, sequence, || {
+                format!(
+                    "it is booked with the charger's start_time={start_time}, but the driver has signed {signed_time}"
+                )
+            });
+        }
         let problem = match (close, sale.close) {
             _ if paid_wh != sale.paid_wh => {
                 format!("it is booked with paid_wh={paid_wh}, but the log has {}", sale.paid_wh)

@@ -3,8 +3,12 @@
 use std::collections::HashMap;
 
 use cowbridge_protocol::codec::decode;
-use cowbridge_protocol::{ChargerId, EntryId, NamedTariff, Rate, RateId, Receipt, RecordRun};
-use cowbridge_sync::{ContactError, Link, MAX_REISSUED_RECEIPT_COUNT, MAX_TARIFF_RECORD_COUNT, Message, Quote};
+use cowbridge_protocol::{
+    ChargerId, EntryId, LedgerFormat, NamedTariff, Rate, RateId, Receipt, RecordRun, SalePricing,
+};
+use cowbridge_sync::{
+    ContactError, Link, MAX_REISSUED_RECEIPT_COUNT, MAX_TARIFF_RECORD_COUNT, Message, Quote, Refusal,
+};
 
 use crate::{Phone, PhoneError, PlugIn};
 
@@ -13,6 +17,10 @@ const RATE_VERSION: u16 = 1;
 const RATES_FILE: &str = "rates";
 /// A purchase hands over the tariff records that are younger. Older ones have reached the charger with other updates.
 const HANDOVER_AGE_S: i64 = 7 * 86_400;
+/// The wallet signs the charger's time if its own is this close. The charger reports a greater error to the office.
+const CLOCK_TOLERANCE_S: u64 = 15 * 60;
+/// Where no record depends on the time of day, the wallet signs a date only if the charger's is further off.
+const DATE_TOLERANCE_S: u64 = 86_400;
 
 /// The most that the driver has agreed to pay.
 #[derive(Clone, Copy, Debug)]
@@ -108,6 +116,30 @@ impl PriceCheck {
             PriceLimit::MinorPerKwh(limit) => signed_rate.is_some_and(|rate| rate.price_minor_per_kwh > limit),
         };
         if is_excessive { Err(ExcessivePrice { signed_rate }) } else { Ok(quoted_rate) }
+    }
+
+    /// Returns the rate and the date that the payment signs, or `None` if a link suffices.
+    ///
+    /// A link lets the charger log any rate and any date. So nothing that a charger says makes a wallet reveal one once
+    /// it knows a tariff or a host's rate. A guest may have heard from no other party, and always signs.
+    pub fn select_signed_pricing(&self, phone: &Phone, link: &Link) -> Result<Option<SalePricing>, Refusal> {
+        let (directory, own_time) = (phone.get_directory(), self.plug_in.time);
+        if !directory.can_write_format(LedgerFormat::VERSION_5) {
+            return Ok(None);
+        }
+        let charger_minute = link.get_peer_greeting().and_then(|greeting| greeting.unix_minute).map(i64::from);
+        let charger_time = charger_minute.map_or(own_time, |minute| own_time.clamp(60 * minute, 60 * minute + 59));
+        // A clock that is before the founding is certainly wrong.
+        let is_clock_set = own_time >= directory.get_roster().start_time;
+        let clock_error_s = if is_clock_set { own_time.abs_diff(charger_time) } else { 0 };
+        let time = if clock_error_s <= CLOCK_TOLERANCE_S { charger_time } else { own_time };
+        let pricing = SalePricing { rate: self.quoted_id, minute: directory.get_roster().count_minutes(time) };
+        let is_required = directory.get_tariffs().has_payout_records() || phone.is_guest();
+        match link.get_wire_version() >= Some(LedgerFormat::VERSION_5.0) {
+            true => Ok((is_required || clock_error_s > DATE_TOLERANCE_S).then_some(pricing)),
+            false if is_required => Err(Refusal::OutOfService),
+            false => Ok(None),
+        }
     }
 
     /// Returns the rate of a receipt that the charger has issued again, on its word.

@@ -314,12 +314,20 @@ impl PhoneSale {
                 return self.send_last_requests(phone, link, outcome);
             }
         }
+        let pricing = match self.price_check.select_signed_pricing(phone, link) {
+            Err(refusal) if requested_wh > 0 => {
+                self.plug_in.refuse_sale(outcome, refusal);
+                return self.send_last_requests(phone, link, outcome);
+            }
+            pricing => pricing.ok().flatten(),
+        };
         let debit_wh = outcome.rate.unwrap_or_default().compute_authorization_wh(requested_wh);
         let offered_wh =
             debit_wh.min(offer.escrow_wh.saturating_sub(offer.withheld_wh).saturating_add(offer.advance_limit_wh));
         let amount_wh =
             if offered_wh > 0 { offered_wh.min(phone.compute_spendable_wh(charger, offer, time)) } else { 0 };
-        let Some((amount_wh, payment)) = phone.wallet.authorize_payment(self.get_parties(), offer, amount_wh) else {
+        let Some((amount_wh, payment)) = phone.wallet.authorize_payment(self.get_parties(), offer, amount_wh, pricing)
+        else {
             // A transfer that is final elsewhere may not have reached this charger.
             let is_expecting_credit = || {
                 let row = phone.wallet.accounts.get_rows(Basis::Shown).get(&charger);
@@ -345,6 +353,10 @@ impl PhoneSale {
             Some(UnansweredPayment { charger, connector, requested_wh, time, min_sequence: offer.payment_end });
         phone.save_wallet()?;
         self.phase = Phase::Receipt { amount_wh, payment_end: offer.payment_end };
+        // The charger logs a priced payment only if it holds this record.
+        if let Some(record) = pricing.and(phone.get_directory().find_activation_record()) {
+            link.send(&Message::Records(vec![RecordRun::from_record(record)]))?;
+        }
         link.send(&payment)
     }
 

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use cowbridge_placement::Forecast;
 use cowbridge_protocol::{
     AccountRows, AllowanceNotification, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, EntryId,
-    HOUR_S, Hash, LinkCache, Receipt, Record, RecordNumber, STEP_WH, SecretKey, Signed, SingleUsePayment,
-    TransferOrder, UnavailableChargers, WalletUpdate, count_steps,
+    HOUR_S, Hash, LinkCache, PricedPayment, Receipt, Record, RecordNumber, STEP_WH, SalePricing, SecretKey, Signed,
+    SingleUsePayment, TransferOrder, UnavailableChargers, WalletUpdate, count_steps,
 };
 use cowbridge_sync::{Message, Offer, Payment};
 use serde::{Deserialize, Serialize};
@@ -325,13 +325,14 @@ impl Wallet {
         pending.get(pending.len() / 2).map_or(0, |median| 2 * (report_time - median.time)).max(TRANSFER_DURATION_S)
     }
 
-    /// Authorizes `amount_wh`, or as much of it as one channel holds. Returns that amount and the message. Save the
-    /// wallet before the message leaves.
+    /// Authorizes `amount_wh`, or as much of it as one channel holds. Returns that amount and the message, which
+    /// signs `pricing` if there is one. Save the wallet before the message leaves.
     pub fn authorize_payment(
         &mut self,
         (driver, charger): (DriverId, ChargerId),
         offer: &Offer,
         amount_wh: u32,
+        pricing: Option<SalePricing>,
     ) -> Option<(u32, Message)> {
         let amount_wh = amount_wh.min(CHANNEL_STEP_COUNT * STEP_WH);
         let (site, step_count) = (self.sites.entry(charger).or_default(), count_steps(amount_wh));
@@ -339,7 +340,7 @@ impl Wallet {
             return None;
         }
         // Paying from a position that this wallet never revealed would authorize all the steps before it too.
-        let open_channel = offer.channel.filter(|offered| {
+        let open_channel = offer.channel.filter(|_| pricing.is_none()).filter(|offered| {
             let channel = ChannelId { driver, charger, number: offered.number };
             offered.position <= CHANNEL_STEP_COUNT - step_count
                 && (offered.number == site.channel_number && offered.position <= site.revealed_position
@@ -350,6 +351,10 @@ impl Wallet {
             None => (offer.channel.map_or(0, |offered| offered.number).checked_add(1)?, step_count),
         };
         let channel = ChannelId { driver, charger, number };
+        if let Some(pricing) = pricing {
+            let payment = self.key.sign(&self.network, PricedPayment { channel, amount_wh, pricing });
+            return Some((amount_wh, Message::PricedPayment(payment)));
+        }
         if open_channel.is_none() && amount_wh > offer.escrow_wh && number <= MAX_SIGNED_PAYMENT_COUNT {
             let payment = self.key.sign(&self.network, SingleUsePayment { channel, amount_wh });
             return Some((amount_wh, Message::SignedPayment(payment)));

@@ -221,6 +221,10 @@ fn build_vectors() -> Vec<Value> {
     vectors.add_message("offer", Message::Offer(Offer { escrow_wh: 20_000, ..Offer::default() }));
     let payment = Payment { amount_wh: 7_500, opening: Some(opening), channel_number: 1, position: 75, link };
     vectors.add_message("payment", Message::Payment(payment));
+    let pricing = cowbridge_protocol::SalePricing { rate: Some(RateId { record: 9, index: 1 }), minute: 1_500 };
+    let channel = ChannelId { driver: DriverId(7), charger: ChargerId(0), number: 2 };
+    let payment = driver_key.sign(network, cowbridge_protocol::PricedPayment { channel, amount_wh: 7_500, pricing });
+    vectors.add_message("priced payment", Message::PricedPayment(payment));
     vectors.add_message("refusal", Message::Refusal(Refusal::NoEscrow));
 
     let change = directory.get_key_changes().draft_change([ChargerId(1)].into(), 90, &office_key);
@@ -344,6 +348,11 @@ fn add_tariff_vectors(vectors: &mut Vectors) {
     ] {
         let operations = vec![Operation::Payment { account: 3, amount_wh: 15_000 }, Operation::SelectRate(selection)];
         let entry = Entry { elapsed_minutes: 7, operations };
+        vectors.add_vector(&format!("payment that selects {name}"), &entry, entry.encode(LedgerFormat::VERSION_3));
+    }
+    for (name, minute_offset) in [("links", None), ("signatures, dated 180 minutes earlier", Some(-180))] {
+        let payment = Operation::Payment { account: 3, amount_wh: 15_000 };
+        let entry = Entry { elapsed_minutes: 7, operations: vec![payment, Operation::SelectSigning { minute_offset }] };
         vectors.add_vector(&format!("payment that selects {name}"), &entry, entry.encode(LedgerFormat::VERSION_3));
     }
     vectors.add_message("known tariffs", Message::KnownTariffs(vec![9, 10]));

@@ -157,7 +157,8 @@ impl World {
         Ok(Self {
             seed,
             tuning: Tuning::default(),
-            region: Region::new(directory.clone()),
+            // A wallet has the activation of the format from its roster file.
+            region: Region::new(directory.clone().with_founding_records(&office_identity.secret_key, &[])),
             network: Network {
                 directory: directory.with_founding_records(&office_identity.secret_key, echo_rules),
                 openings,

@@ -73,6 +73,7 @@ impl Node {
         let id = state.get_log();
         let minute = self.replica.get_directory().get_roster().count_minutes(self.correct_entry_time(time));
         let mut entry = Entry { elapsed_minutes: minute.wrapping_sub(state.get_minute()) as i32, operations };
+        entry.abbreviate_signing(state.get_minute(), state.get_block_rates().and_then(|it| it.get_minute_offset()));
         entry.abbreviate_accounts(state.count_accounts());
         let mut cited_records = entry.abbreviate_records(state.get_selected_epoch());
         cited_records.extend(RateReader::new(&self.replica, id).abbreviate_selection(&mut entry, state.get_length()));

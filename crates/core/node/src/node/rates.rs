@@ -54,6 +54,7 @@ impl<'a> RateReader<'a> {
     pub(super) fn abbreviate_selection(mut self, entry: &mut Entry, sequence: u32) -> Option<RecordNumber> {
         let Some(&Operation::SelectRate(selection)) = entry.operations.last() else { return None };
         self.read_block(sequence - sequence % BLOCK_LENGTH);
+        self.rates.push_signing(entry);
         let selection = if self.end == sequence { self.rates.abbreviate_selection(selection) } else { Some(selection) };
         entry.operations.pop();
         entry.operations.extend(selection.map(Operation::SelectRate));

@@ -30,17 +30,18 @@ pub(super) enum Kind {
     SelectRate,
     FaultReport,
     RedeemVoucher,
+    SelectSigning,
     /// An index beyond [`KINDS`], which is left to a later release.
     Unknown(u8),
 }
 
 #[rustfmt::skip]
-pub(super) const KINDS: [Kind; 26] = [
+pub(super) const KINDS: [Kind; 27] = [
     Kind::Close, Kind::Payment, Kind::OpenAccount, Kind::TransferOut, Kind::Deposit, Kind::TransferIn,
     Kind::OpenChannel, Kind::ExpiringRequest, Kind::TransferRequest, Kind::AdvancedPayment, Kind::BindKey,
     Kind::ExtendedPayment, Kind::SelectEpoch, Kind::Report, Kind::SwitchPlan, Kind::CiteAllowance, Kind::Recall,
     Kind::ExtendedReport, Kind::SelectFormat, Kind::RelativeDeposit, Kind::SelectKey, Kind::EndLog, Kind::ContinueLog,
-    Kind::SelectRate, Kind::FaultReport, Kind::RedeemVoucher,
+    Kind::SelectRate, Kind::FaultReport, Kind::RedeemVoucher, Kind::SelectSigning,
 ];
 
 impl Kind {

@@ -213,6 +213,13 @@ impl<W: FieldWriter> EntryWriter<W> {
                 self.write_bytes(&id.0);
             }
             Operation::SelectRate(selection) => self.write_rate_selection(selection),
+            Operation::SelectSigning { minute_offset } => {
+                self.write_kind(Kind::SelectSigning);
+                self.fields.write_bits(minute_offset.is_some().into(), 1);
+                if let Some(offset) = minute_offset {
+                    self.fields.write_number(Number::Reported, ((offset << 1) ^ (offset >> 31)) as u32);
+                }
+            }
             Operation::EndLog => self.write_kind(Kind::EndLog),
             Operation::ContinueLog(ref head) => {
                 self.write_kind(Kind::ContinueLog);
@@ -319,6 +326,11 @@ impl<'a, R: FieldReader<'a>> EntryReader<R> {
                 RateSelection::Repeated { citation_index, index: self.fields.read_number(Number::RateIndex)? }
             }
         })
+    }
+
+    fn read_minute_offset(&mut self) -> Result<i32, DecodeError> {
+        let zigzag = self.fields.read_number(Number::Reported)?;
+        Ok((zigzag >> 1) as i32 ^ -((zigzag & 1) as i32))
     }
 
     fn read_report(&mut self, is_extended: bool) -> Result<ChargerReport, DecodeError> {
@@ -449,6 +461,9 @@ impl<'a, R: FieldReader<'a>> EntryReader<R> {
             },
             Kind::SelectEpoch => Operation::SelectEpoch(self.read_epoch()?),
             Kind::SelectRate => Operation::SelectRate(self.read_rate_selection()?),
+            Kind::SelectSigning => Operation::SelectSigning {
+                minute_offset: (self.fields.read_bits(1)? == 1).then(|| self.read_minute_offset()).transpose()?,
+            },
             Kind::SwitchPlan => Operation::SwitchPlan { record: self.read_record()? },
             Kind::FaultReport => Operation::FaultReport(self.read_fault_report()?.into()),
             Kind::RedeemVoucher => Operation::RedeemVoucher {

@@ -43,6 +43,11 @@ impl Tariffs {
         !self.definitions.is_empty()
     }
 
+    /// Returns whether any record makes a payout depend on the rate or the date of a sale.
+    pub fn has_payout_records(&self) -> bool {
+        self.has_definitions() || !self.host_payouts.is_empty()
+    }
+
     pub fn get_definition(&self, number: RecordNumber) -> Option<&NamedTariff> {
         self.definitions.get(&number).map(Arc::as_ref)
     }

@@ -22,7 +22,9 @@ pub fn plug_in_with_lags(cooperative: &mut Cooperative, phone: usize, requested_
     let time = cooperative.advance_time(60);
     let [charger_time, time] = lags_s.map(|lag_s| time - lag_s);
     let (phone, charger) = (&mut cooperative.phones[phone], &mut cooperative.chargers[5]);
-    let mut server = BlockingContact::connect(charger, DEFAULT_WINDOW_BYTES, charger_time).unwrap();
+    // A charger hides its lag in the handshake. Otherwise the wallet would sign the true date.
+    let handshake_time = if lags_s[0] == 0 { charger_time } else { time };
+    let mut server = BlockingContact::connect(charger, DEFAULT_WINDOW_BYTES, handshake_time).unwrap();
     let plug_in = PlugIn { time, requested_wh, connector: 0, window_bytes: DEFAULT_WINDOW_BYTES };
     let (mut client, mut bytes) = PhoneContact::begin(phone, plug_in).unwrap();
     while !bytes.is_empty() {

@@ -85,11 +85,22 @@ pub fn buy_with_clock_error(
     requested_wh: u32,
     clock_error_s: i64,
 ) -> Option<u32> {
+    buy_with_clock_errors(cooperative, phone, requested_wh, [0, clock_error_s])
+}
+
+/// Like [`buy_with_clock_error`], with a phone whose clock is ahead by `phone_error_s`.
+pub fn buy_with_clock_errors(
+    cooperative: &mut Cooperative,
+    phone: usize,
+    requested_wh: u32,
+    [phone_error_s, clock_error_s]: [i64; 2],
+) -> Option<u32> {
     let (time, window_bytes) = (cooperative.advance_time(60), DEFAULT_WINDOW_BYTES);
     let (phone, charger) = (&mut cooperative.phones[phone], &mut cooperative.chargers[5]);
     let mut link = BlockingContact::connect(charger, window_bytes, time + clock_error_s).unwrap();
     let (mut contact, mut bytes) =
-        PhoneContact::begin(phone, PlugIn { time, requested_wh, connector: 0, window_bytes }).unwrap();
+        PhoneContact::begin(phone, PlugIn { time: time + phone_error_s, requested_wh, connector: 0, window_bytes })
+            .unwrap();
     contact.limit_price(PriceLimit::MinorPerKwh(u32::MAX));
     // A phone without business does not authenticate.
     contact.request_report();

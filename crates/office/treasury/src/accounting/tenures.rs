@@ -344,6 +344,14 @@ impl<'a> Tenures<'a> {
         Ok(())
     }
 
+    /// Marks the estimates for which the driver's and the charger's time of a sale are on different sides of the handover.
+    pub(crate) fn mark_disputed_estimates(self, charger: ChargerId, sequence: u32, times: [i64; 2]) -> Result<()> {
+        let sql = "UPDATE former_hosts SET basis = 'doubt'
+             WHERE charger = ?1 AND basis = 'estimate' AND ?2 BETWEEN held_length AND coalesce(end_sequence, ?2)
+             AND (?3 <= end_time) != (?4 <= end_time)";
+        self.treasury.execute(sql, (charger, sequence, times[0], times[1])).map(drop)
+    }
+
     /// Marks the estimates that rest on a misdated sale of the open period, or that the clock offset which the charger
     /// reports would change. That offset comes from anonymous visitors, so it may ask for a reading but never moves money.
     ///

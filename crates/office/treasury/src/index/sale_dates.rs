@@ -1,4 +1,5 @@
-//! Finds sales whose dates are impossible. A date selects the payout and VAT rates, and only the charger vouches for it.
+//! Dates sales, and finds those whose dates are impossible or contradict their rates. A date selects the payout and VAT
+//! rates.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
@@ -8,14 +9,15 @@ use cowbridge_node::{AppliedEntry, RateReader};
 use cowbridge_office::{Office, OfficeError, PendingEntries};
 use cowbridge_protocol::{ChargerId, ChargerTariffs, RateId};
 
-use crate::{DAY_S, NetworkReports, Payouts, Result, Treasury};
+use crate::accounting::money::Tariffs;
+use crate::{DAY_S, NetworkReports, Payouts, Prices, Result, Treasury};
 
 /// Covers drift, and a clock that is set to the wrong time zone.
 const CLOCK_TOLERANCE_S: i64 = DAY_S;
 
 /// A payment whose date and rate are checked.
 pub(crate) struct CheckedSale {
-    /// By the charger's clock.
+    /// See [`SaleChecker::select_start_time`].
     pub start_time: i64,
     pub rate_id: Option<RateId>,
     pub is_plausible: bool,
@@ -26,6 +28,7 @@ pub(crate) struct SaleChecker<'a> {
     office: &'a Office,
     /// Between the office's clock and that of its validators, so that neither alone puts a date in the future.
     present: RangeInclusive<i64>,
+    prices: &'a Tariffs,
     tariffs: ChargerTariffs<'a>,
     rates: RateReader<'a>,
     /// When the office signed the newest grant that the entries so far cite.
@@ -33,21 +36,40 @@ pub(crate) struct SaleChecker<'a> {
 }
 
 impl<'a> SaleChecker<'a> {
-    pub fn new(office: &'a Office, charger: ChargerId, present: RangeInclusive<i64>, citation_time: i64) -> Self {
+    pub fn new(
+        office: &'a Office,
+        prices: &'a Tariffs,
+        charger: ChargerId,
+        present: RangeInclusive<i64>,
+        citation_time: i64,
+    ) -> Self {
         let replica = office.get_node().get_replica();
         let (tariffs, rates) =
             (replica.get_directory().get_charger_tariffs(charger), RateReader::new(replica, charger));
-        Self { office, present, tariffs, rates, citation_time }
+        Self { office, present, prices, tariffs, rates, citation_time }
     }
 
     fn is_plausible_date(&self, start_time: i64) -> bool {
         (self.citation_time - CLOCK_TOLERANCE_S..=self.present.end() + CLOCK_TOLERANCE_S).contains(&start_time)
     }
 
+    /// Returns the time that the driver has signed. The charger's replaces an impossible one only if both select the same
+    /// rates: a phone's wrong clock then withholds nothing, and a charger gains nothing by logging a payment late.
+    fn select_start_time(&self, signed_time: i64, entry_time: i64) -> i64 {
+        if signed_time == entry_time || self.is_plausible_date(signed_time) {
+            return signed_time;
+        }
+        let resolve_terms = self.tariffs.resolve_terms();
+        let find_rates = |time| (self.prices.find_id_at(time), resolve_terms(None, time));
+        if find_rates(signed_time) == find_rates(entry_time) { entry_time } else { signed_time }
+    }
+
     /// Returns `None` if `entry` has no payment.
     pub fn check_entry(&mut self, entry: &AppliedEntry) -> Result<Option<CheckedSale>> {
         let roster_time = self.office.get_node().get_replica().get_directory().get_roster().start_time;
-        let (start_time, mut sale) = (roster_time + 60 * i64::from(entry.state.get_minute()), None);
+        let [signed_time, entry_time] = [entry.state.get_sale_minute(), entry.state.get_minute()]
+            .map(|minute| roster_time + 60 * i64::from(minute));
+        let mut sale = None;
         for posting in entry.postings {
             match posting.kind {
                 PostingKind::Deposit { record, .. } => {
@@ -60,7 +82,8 @@ impl<'a> SaleChecker<'a> {
                     let rate_id = self.rates.read_rate_id(entry.sequence);
                     let rate_id = rate_id.map_err(|_| OfficeError::LedgerIncomplete { log_count: 1 })?;
                     let offset_minutes = entry.state.get_last_report().map_or(0, |it| it.report.clock_offset_minutes);
-                    let is_clock_unset = start_time + 60 * i64::from(offset_minutes) <= roster_time;
+                    let is_clock_unset = entry_time + 60 * i64::from(offset_minutes) <= roster_time;
+                    let start_time = self.select_start_time(signed_time, entry_time);
                     let is_plausible = self.is_plausible_date(start_time)
                         && self.tariffs.is_plausible_selection(rate_id, start_time, is_clock_unset);
                     sale = Some(CheckedSale { start_time, rate_id, is_plausible });
@@ -104,11 +127,13 @@ impl<'a> MisdatedSales<'a> {
         }
         let (replica, present) =
             (office.get_node().get_replica(), NetworkReports::new(self.treasury).bound_time(time)?);
+        let prices = Prices::new(self.treasury).load_tariffs()?;
         for (charger, sales) in logs.into_iter().filter(|&(charger, _)| replica.has_log(charger)) {
-            let (mut checker, mut results) = (SaleChecker::new(office, charger, present.clone(), 0), Vec::new());
+            let (mut checker, mut results) =
+                (SaleChecker::new(office, &prices, charger, present.clone(), 0), Vec::new());
             let mut check_entry = |entry: AppliedEntry| {
                 let sale = checker.check_entry(&entry).transpose().filter(|_| sales.contains_key(&entry.sequence));
-                results.extend(sale.map(|sale| sale.map(|sale| (entry.sequence, sale.is_plausible))));
+                results.extend(sale.map(|sale| sale.map(|sale| (entry.sequence, sale))));
             };
             let mut state = LogState::new(charger);
             if !replica.replay_final_entries(&mut state, &mut check_entry) {
@@ -118,9 +143,11 @@ impl<'a> MisdatedSales<'a> {
             let verdicts = results.into_iter().collect::<Result<HashMap<_, _>>>()?;
             for (&sequence, &(start_time, close_time)) in &sales {
                 // A restore may have lost the entry of a sale that schema version 5 has stored.
-                let is_plausible =
-                    verdicts.get(&sequence).map_or_else(|| checker.is_plausible_date(start_time), |it| *it)
-                        && close_time.is_none_or(|close_time| start_time <= close_time + CLOCK_TOLERANCE_S);
+                let is_plausible = verdicts.get(&sequence).map_or_else(
+                    || checker.is_plausible_date(start_time),
+                    |sale| sale.is_plausible && sale.start_time == start_time,
+                ) && close_time
+                    .is_none_or(|close_time| start_time <= close_time + CLOCK_TOLERANCE_S);
                 self.treasury
                     .execute("INSERT INTO late_sale_checks VALUES (?, ?, ?)", (charger, sequence, !is_plausible))?;
             }

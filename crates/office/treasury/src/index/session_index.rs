@@ -13,7 +13,8 @@ use crate::accounting::money::Tariffs;
 use crate::accounting::sales::Session;
 use crate::index::sale_dates::SaleChecker;
 use crate::{
-    DAY_S, LateSaleIndex, MisdatedSales, NetworkReports, Payouts, Prices, Result, SaleTermIndex, Sales, Treasury,
+    DAY_S, LateSaleIndex, MisdatedSales, NetworkReports, Payouts, Prices, Result, SaleTermIndex, Sales, Tenures,
+    Treasury,
 };
 
 /// Bounds the rows that a wrong clock can add to the histogram.
@@ -23,7 +24,7 @@ const MAX_LAG_HOURS: i64 = 30 * 24;
 struct EntryLocation {
     charger: ChargerId,
     sequence: u32,
-    /// By the charger's clock.
+    /// The start of the entry's sale, or else the charger's time.
     time: i64,
 }
 
@@ -185,13 +186,22 @@ impl<'a> SessionIndex<'a> {
             let end = slice.map_or(log_end, |_| log_end.min(start.saturating_add(remaining_count)));
             begin_log(charger.to_index(), replica.count_logs() as usize);
             let citation_time = citation_times.get(&charger).copied().unwrap_or(0);
-            let mut checker = SaleChecker::new(office, charger, present.clone(), citation_time);
+            let mut checker = SaleChecker::new(office, &tariffs, charger, present.clone(), citation_time);
             let resolve_terms = replica.get_directory().get_charger_tariffs(charger).resolve_terms();
             let mut book_entry = |entry: AppliedEntry| -> Result<()> {
                 let entry_time = start_time + 60 * i64::from(entry.state.get_minute());
-                let location = EntryLocation { charger, sequence: entry.sequence, time: entry_time };
+                let sale = checker.check_entry(&entry)?;
+                let sale_time = sale.as_ref().map_or(entry_time, |sale| sale.start_time);
+                if sale_time != entry_time {
+                    Tenures::new(self.treasury).mark_disputed_estimates(
+                        charger,
+                        entry.sequence,
+                        [sale_time, entry_time],
+                    )?;
+                }
+                let location = EntryLocation { charger, sequence: entry.sequence, time: sale_time };
                 let is_late_sale = accepted_sales.contains_key(&(charger, entry.sequence));
-                if let Some(sale) = checker.check_entry(&entry)?.filter(|_| !is_late_sale) {
+                if let Some(sale) = sale.filter(|_| !is_late_sale) {
                     if !sale.is_plausible {
                         misdated_sales.mark_sale(charger, entry.sequence)?;
                     }

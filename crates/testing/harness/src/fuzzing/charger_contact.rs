@@ -6,7 +6,9 @@ use arbitrary::{Result, Unstructured};
 use cowbridge_fba::QuorumSet;
 use cowbridge_ledger::Citations;
 use cowbridge_node::Unavailable;
-use cowbridge_protocol::{ChannelId, ChannelOpening, ChargerId, Claim, DriverId, count_steps};
+use cowbridge_protocol::{
+    ChannelId, ChannelOpening, ChargerId, Claim, DriverId, PricedPayment, RateId, SalePricing, count_steps,
+};
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, Payment, Summary};
 
@@ -103,7 +105,14 @@ impl Run {
             || key.sign(founding.get_network(), ChannelOpening { channel, root: channel.compute_link(&key, 0) });
         let position = position + if input.arbitrary()? { input.int_in_range(0..=2)? } else { count_steps(amount_wh) };
         let (opening, link) = (is_opening.then(sign_opening), channel.compute_link(&key, position));
-        let payment = Message::Payment(Payment { amount_wh, opening, channel_number: number, position, link });
+        let payment = if input.ratio(1, 4)? {
+            let rate = input.ratio(1, 4)?.then_some(RateId { record: number.into(), index: position });
+            let pricing = SalePricing { rate, minute: generate_number(input)? };
+            let channel = ChannelId { number: number.wrapping_add(1), ..channel };
+            Message::PricedPayment(key.sign(founding.get_network(), PricedPayment { channel, amount_wh, pricing }))
+        } else {
+            Message::Payment(Payment { amount_wh, opening, channel_number: number, position, link })
+        };
         let query = Message::AccountQuery(super::account_values::generate_query(input)?.into());
         let (orders, meter_query) =
             (Message::Orders(generate_orders(input)?), Message::MeterValueQuery(input.arbitrary()?));

@@ -82,6 +82,9 @@ pub fn generate_operation(input: &mut Unstructured) -> Result<Operation> {
                 cowbridge_protocol::Redemption { index: input.int_in_range(0..=15)?, amount_wh: OPENING_WH, guest_key };
             Operation::RedeemVoucher { account, record: number.into(), redemption: redemption.into() }
         }
+        9 if input.ratio(1, 3)? => {
+            Operation::SelectSigning { minute_offset: input.arbitrary::<bool>()?.then_some(number as i32) }
+        }
         9 => Operation::SelectFormat,
         10 => Operation::RelativeDeposit { account, distance: number as i32 },
         _ if input.arbitrary()? => Operation::ExpiringRequest(generate_order(input)?),

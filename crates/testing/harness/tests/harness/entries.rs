@@ -55,6 +55,7 @@ fn generate_operation(random: &mut ChaCha8Rng) -> Operation {
                 free_disk_mib: other_wh.is_multiple_of(3).then_some(!other_wh),
             },
         }),
+        12 if third % 2 == 0 => SelectSigning { minute_offset: (first % 4 > 0).then_some(second as i32) },
         12 => SelectFormat,
         13 => RelativeDeposit { account, distance: if random.random() { second } else { !second } as i32 },
         14 => {

@@ -16,13 +16,13 @@ static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(TAMPERED.0 
 
 #[test]
 #[should_panic(expected = "a final sale has the date of its payment")]
-fn misdated_sale_does_not_become_final() {
+fn sale_without_tariffs_that_is_misdated_behind_a_true_handshake_does_not_become_final() {
     let [control, backdated] = [0, 30 * DAY_S].map(|clock_offset_s| {
         let mut cooperative = Cooperative { time: 40 * DAY_S, ..Cooperative::new(&FOUNDING) };
         let plug_in = cooperative.plan_plug_in(1_000);
         let (phone, charger) = (&mut cooperative.phones[DRIVER], &mut cooperative.machines[TAMPERED].charger);
         let charger_time = plug_in.time - clock_offset_s;
-        let mut charger_contact = BlockingContact::connect(charger, plug_in.window_bytes, charger_time).unwrap();
+        let mut charger_contact = BlockingContact::connect(charger, plug_in.window_bytes, plug_in.time).unwrap();
         let (mut phone_contact, mut bytes) = PhoneContact::begin(phone, plug_in).unwrap();
         while !bytes.is_empty() {
             let answer = charger_contact.receive(charger, &bytes, charger_time).unwrap();
@@ -31,7 +31,7 @@ fn misdated_sale_does_not_become_final() {
         charger_contact.disconnect(charger, charger_time).unwrap();
         cooperative.gossip_among(&Vec::from_iter(ChargerId::range(0..TAMPERED.0 + 1)));
         let validator = &cooperative.machines[0];
-        let minute = validator.get_node().get_replica().get_checked_state(TAMPERED).unwrap().get_minute();
+        let minute = validator.get_node().get_replica().get_checked_state(TAMPERED).unwrap().get_sale_minute();
         let error_days = (plug_in.time - 60 * i64::from(minute)) / DAY_S;
         (!validator.list_final_payments(TAMPERED).is_empty()).then_some(error_days)
     });

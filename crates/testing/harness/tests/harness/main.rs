@@ -93,6 +93,7 @@ mod segments;
 mod settlement;
 mod shared_wallets;
 mod short_windows;
+mod signed_pricing;
 mod sparse_traffic;
 mod split_validators;
 mod stalled_logs;

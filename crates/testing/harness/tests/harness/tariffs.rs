@@ -13,11 +13,11 @@ use cowbridge_protocol::{
 };
 use cowbridge_sync::{Message, Offer, Quote, Refusal};
 
-const DRIVER: DriverId = DriverId(0);
-const CHARGER: ChargerId = ChargerId(3);
-const HOUR_S: i64 = 3_600;
+pub const DRIVER: DriverId = DriverId(0);
+pub const CHARGER: ChargerId = ChargerId(3);
+pub const HOUR_S: i64 = 3_600;
 
-fn build_rate(price_minor_per_kwh: u32) -> Option<Rate> {
+pub fn build_rate(price_minor_per_kwh: u32) -> Option<Rate> {
     Some(Rate { price_minor_per_kwh, base_minor_per_kwh: 40 })
 }
 
@@ -32,28 +32,28 @@ fn draft_tariff(cooperative: &Cooperative, name: &str, prices: [u32; 2], time_zo
     TariffDrafts::new(&cooperative.office).draft_change(change, &basis, time).unwrap()
 }
 
-fn set_tariff(cooperative: &mut Cooperative, name: &str, prices: [u32; 2]) {
+pub fn set_tariff(cooperative: &mut Cooperative, name: &str, prices: [u32; 2]) {
     let tariff = draft_tariff(cooperative, name, prices, "UTC", cooperative.time);
     TariffSigner::new(&mut cooperative.office).sign_tariff(tariff, cooperative.time).unwrap();
 }
 
-fn assign_tariff(cooperative: &mut Cooperative, name: &str, connector: u16) {
+pub fn assign_tariff(cooperative: &mut Cooperative, name: &str, connector: u16) {
     let (changes, time) =
         ([(CHARGER, ConnectorTariffs::from([(connector, Some(name.into()))]))].into(), cooperative.time);
     TariffSigner::new(&mut cooperative.office).sign_records(draft_assignments(&changes, time, time), time).unwrap();
 }
 
-fn inform_charger(cooperative: &mut Cooperative) {
+pub fn inform_charger(cooperative: &mut Cooperative) {
     cooperative.send_courier_to_office();
     cooperative.run_relay_contact(CHARGER);
 }
 
-fn inform_phone(cooperative: &mut Cooperative) {
+pub fn inform_phone(cooperative: &mut Cooperative) {
     cooperative.top_up(DRIVER, 1_000);
 }
 
 /// At noon, `CHARGER` costs 60 by day and 30 by night. Only the office knows that.
-fn create_cooperative() -> Cooperative {
+pub fn create_cooperative() -> Cooperative {
     let mut cooperative = Cooperative { time: 12 * HOUR_S, ..Cooperative::default() };
     set_tariff(&mut cooperative, "fast", [60, 30]);
     assign_tariff(&mut cooperative, "fast", 0);
@@ -72,7 +72,7 @@ fn summarize_sale(outcome: &Outcome) -> (Result<u32, Refusal>, Option<Rate>) {
     (outcome.sale.clone().unwrap().map(|receipt| receipt.terms.paid_wh), outcome.rate)
 }
 
-fn buy_energy(
+pub fn buy_energy(
     cooperative: &mut Cooperative,
     requested_wh: u32,
     connector: u16,
@@ -84,7 +84,7 @@ fn buy_energy(
 }
 
 /// Runs a purchase of 2 kWh in which the charger's clock reads `charger_time`.
-fn buy_with_clocks(
+pub fn buy_with_clocks(
     cooperative: &mut Cooperative,
     phone_time: i64,
     charger_time: i64,
@@ -190,7 +190,9 @@ fn high_limit_admits_no_superseded_foreign_or_invented_tariff() {
         let quote = Message::Quote(Quote { rate: Some(RateId { record, index }), ..Quote::default() });
         let offer = Message::Offer(Offer { escrow_wh: OPENING_WH, ..Offer::default() });
         let answers = charger.exchange(phone, &[quote, offer]).unwrap();
-        let has_payment = answers.iter().any(|it| matches!(it, Message::Payment(_) | Message::SignedPayment(_)));
+        let has_payment = answers
+            .iter()
+            .any(|it| matches!(it, Message::Payment(_) | Message::SignedPayment(_) | Message::PricedPayment(_)));
         assert_eq!(has_payment, is_paid, "record={record}, index={index}");
     }
 }

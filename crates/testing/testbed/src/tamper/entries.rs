@@ -4,8 +4,8 @@ use cowbridge_ledger::{Account, Citations, LogState, Rejection, Violation};
 use cowbridge_node::{Node, NodeError};
 use cowbridge_protocol::codec::Writer;
 use cowbridge_protocol::{
-    BLOCK_LENGTH, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, Operation, Receipt, STEP_WH,
-    SecretKey, Segment, SegmentReader, TransferOrder, count_steps,
+    BLOCK_LENGTH, CHANNEL_STEP_COUNT, ChannelId, ChannelOpening, ChargerId, DriverId, Operation, PricedPayment,
+    Receipt, STEP_WH, SalePricing, SecretKey, Segment, SegmentReader, TransferOrder, count_steps,
 };
 use cowbridge_sync::{Message, Peer};
 use rand::Rng;
@@ -24,7 +24,8 @@ pub(super) const FIRST_FICTITIOUS_DRIVER: DriverId = DriverId(1 << 24);
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(super) enum Forgery {
-    /// A payment within a driver's escrow, with a made-up link.
+    /// A payment within a driver's escrow, with a made-up link. In a block of signed prices, a cheating driver has really
+    /// signed it if there is one, but for another date.
     UnauthorizedPayment,
     /// A payment above the escrow, which a cheating driver has really authorized if there is one.
     Overdraft,
@@ -69,7 +70,10 @@ pub(super) fn forge_debit(
         (0..).map_while(|index| state.get_resident_account(index)).filter(|account| account.escrow_wh > 0),
     );
     let Some(victim) = funded.choose(rng).filter(|_| forgery != Forgery::FalseReceipt) else { return Ok(false) };
-    let cheater = accomplices.drivers.choose(rng).filter(|_| forgery == Forgery::Overdraft).cloned();
+    let pricing = state.get_block_rates().and_then(|rates| rates.find_signed_pricing(state.get_minute()));
+    let misdated_pricing = pricing.filter(|_| forgery == Forgery::UnauthorizedPayment);
+    let needs_cheater = forgery == Forgery::Overdraft || misdated_pricing.is_some();
+    let cheater = accomplices.drivers.choose(rng).filter(|_| needs_cheater).cloned();
     let (driver, key) = cheater.unwrap_or_else(|| (victim.driver, node.get_identity().secret_key.clone()));
     let (index, account, mut operations) = resolve_account(node, driver);
     let amount_wh = match forgery {
@@ -85,7 +89,14 @@ pub(super) fn forge_debit(
         authorizations.extend(opening.signature.as_bytes());
     }
     operations.push(Operation::Payment { account: index, amount_wh });
-    authorizations.extend(channel.compute_link(&key, count_steps(amount_wh).min(CHANNEL_STEP_COUNT)));
+    if let Some(logged) = misdated_pricing {
+        let pricing = SalePricing { minute: logged.minute.wrapping_add(600), ..logged };
+        let payment = key.sign(&node.get_identity().network, PricedPayment { channel, amount_wh, pricing });
+        authorizations.extend(payment.signature.as_bytes());
+    } else {
+        operations.extend(pricing.map(|_| Operation::SelectSigning { minute_offset: None }));
+        authorizations.extend(channel.compute_link(&key, count_steps(amount_wh).min(CHANNEL_STEP_COUNT)));
+    }
     node.append_unchecked_entry(operations, &authorizations).map(|_| true)
 }
 

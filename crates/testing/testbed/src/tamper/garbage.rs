@@ -129,6 +129,10 @@ impl Garbler {
                 1 => payment.opening = None,
                 _ => payment.link = rng.random(),
             },
+            Message::PricedPayment(payment) => match rng.random() {
+                true => payment.value.pricing.minute ^= 1,
+                false => payment.value.amount_wh += 1,
+            },
             Message::Orders(orders) => {
                 orders.iter_mut().for_each(|order| order.value.limit_wh ^= rng.random_range(0..2))
             }

@@ -55,6 +55,8 @@ fn tariff_at_the_base_price_changes_no_transfer() {
         replay.scenario.faults.clear();
         let list_operations = |replay: &Replay| {
             let rows = simulate_without_wall_times(replay, 2).ledger.into_iter();
+            // Under a tariff, signatures take the place of channels.
+            let rows = rows.filter(|row| !["sign_payment", "open_channel"].contains(&row.operation.as_str()));
             Vec::from_iter(rows.map(|row| (row.operation, row.driver, row.debit_wh)))
         };
         let expected = list_operations(&replay);
