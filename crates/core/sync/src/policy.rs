@@ -48,6 +48,9 @@ pub struct Limits {
     pub overdue_certificates: Share,
     /// There, the other certificates of the valleys that the upload does not finalize by statements.
     pub certificates: Share,
+    /// All certificates that an overloaded charger lacks, and then their transfer lists, each of the bytes that are left.
+    pub overloaded_certificates: Share,
+    pub overloaded_transfer_lists: Share,
     /// One log, until all others have had their turn.
     pub log: Share,
 }
@@ -63,6 +66,8 @@ pub const LIMITS: Limits = Limits {
     transfer_lists: Share::new(1, 32),
     overdue_certificates: Share::HALF,
     certificates: Share::new(1, 16),
+    overloaded_certificates: Share::new(3, 4),
+    overloaded_transfer_lists: Share::new(1, 3),
     log: Share::new(1, 8),
 };
 

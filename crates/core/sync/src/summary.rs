@@ -29,6 +29,8 @@ const DEFERS_RECORDS_TAG: u32 = 1;
 const PUBLIC_DIGEST_TAG: u32 = 2;
 /// The tag of [`Summary::is_busy`].
 const IS_BUSY_TAG: u32 = 3;
+/// The tag of [`Summary::is_overloaded`].
+const IS_OVERLOADED_TAG: u32 = 4;
 
 /// Chosen by the charger for one contact.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
@@ -100,6 +102,8 @@ pub struct Summary {
     pub defers_records: bool,
     /// From a charger: it has a visitor every few hours, so a report of its missing data is soon repeated or obsolete.
     pub is_busy: bool,
+    /// From a charger: its windows do not carry the ledger's growth, so all certificates precede the entries.
+    pub is_overloaded: bool,
     /// From a charger. See [`compute_public_digest`](crate::compute_public_digest).
     pub public_digest: Option<[u8; 8]>,
     /// From a phone: where, in 256ths of all valleys, those start that it prefers when it cannot carry all.
@@ -229,7 +233,7 @@ impl Summary {
     /// A phone's summary is coded against the `reference` that the charger has just sent; a charger's has none.
     pub fn encode(&self, reference: Option<&Summary>) -> Box<WireSummary> {
         let mut extensions = self.extensions.clone();
-        for (tag, is_set) in [(DEFERS_RECORDS_TAG, self.defers_records), (IS_BUSY_TAG, self.is_busy)] {
+        for (tag, is_set) in [(DEFERS_RECORDS_TAG, self.defers_records), (IS_BUSY_TAG, self.is_busy), (IS_OVERLOADED_TAG, self.is_overloaded)] {
             if is_set {
                 extensions = extensions.with_field(tag, &()).expect("the own extensions are short");
             }
@@ -286,6 +290,7 @@ impl Summary {
             is_low_traffic: wire.is_low_traffic,
             defers_records: wire.extensions.read_field::<()>(DEFERS_RECORDS_TAG).is_some(),
             is_busy: wire.extensions.read_field::<()>(IS_BUSY_TAG).is_some(),
+            is_overloaded: wire.extensions.read_field::<()>(IS_OVERLOADED_TAG).is_some(),
             public_digest: wire.extensions.read_field(PUBLIC_DIGEST_TAG),
             partition: wire.partition,
             extensions: wire.extensions,

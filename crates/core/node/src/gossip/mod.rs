@@ -15,7 +15,7 @@ mod summary;
 mod window_load;
 
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DecodeError, RecordNumber, SegmentWriter, VotePhase};
-use cowbridge_storage::StorageError;
+use cowbridge_storage::{StorageError, load_or_default, save_value};
 use cowbridge_sync::policy::SIZES;
 use cowbridge_sync::{CheckpointCache, MissingDataReport, Salt, Summary};
 
@@ -28,7 +28,7 @@ use self::local_records::LocalRecords;
 use self::missing_data::MissingDataReports;
 use self::overdue::OverdueCheckpoint;
 pub(crate) use self::scope::ScopeSelector;
-use self::window_load::WindowLoad;
+use self::window_load::{BacklogSample, WindowLoad};
 use crate::Replica;
 use crate::consensus::Consensus;
 use crate::evidence::EvidenceStore;
@@ -38,6 +38,9 @@ use crate::replica::{LANE_COUNT, Log};
 const MAX_LIST_BYTES: usize = 64 * 1_024;
 /// One of this many contacts exchanges checkpoints in any case.
 const CHECKPOINT_CONTACT_COUNT: usize = 4;
+/// It holds the [`ContactRate`] and the [`WindowLoad`].
+const LOAD_FILE: &str = "window-load";
+const LOAD_VERSION: u16 = 1;
 
 pub(crate) struct Gossip {
     arrivals: Arrivals,
@@ -73,11 +76,12 @@ impl Gossip {
     }
 
     pub fn open(replica: &Replica) -> Result<Self, StorageError> {
+        let (contact_rate, window_load) = load_or_default(replica.get_data_disk(), LOAD_FILE, LOAD_VERSION)?;
         Ok(Self {
             arrivals: Arrivals::default(),
-            contact_rate: ContactRate::default(),
+            contact_rate,
             taken_length: 0,
-            window_load: WindowLoad::default(),
+            window_load,
             ledger_growth: LedgerGrowth::default(),
             has_distant_valleys: false,
             local_records: LocalRecords::default(),
@@ -92,7 +96,7 @@ impl Gossip {
     /// Starts from what the own log shows. It must follow the first run of the voting rules.
     pub fn resume_own_log(&mut self, replica: &Replica) {
         self.taken_length = replica.get_own_log().map_or(0, |log| replica.get_log(log).get_accepted());
-        self.contact_rate = ContactRate::new(replica);
+        self.contact_rate.resume_from_own_log(replica);
     }
 
     pub fn get_contact_count(&self) -> u64 {
@@ -108,17 +112,26 @@ impl Gossip {
         self.contact_count += 1;
     }
 
-    pub fn record_window(&mut self, window_bytes: usize, replica: &Replica) {
+    pub fn record_window(&mut self, window_bytes: usize) {
         self.ledger_growth.record_window(window_bytes);
-        // A busy node's uploads are short only after a closure, and it is then worth too much as a relay to follow
-        // less.
-        if !self.is_low_traffic() {
-            self.window_load = WindowLoad::default();
-            return;
-        }
+        self.window_load.record_window(window_bytes);
+    }
+
+    /// Compares the backlog with the windows. A busy node that keeps up stores the result about twice a day.
+    pub fn update_and_save_load(&mut self, replica: &mut Replica, time: i64) -> Result<(), StorageError> {
+        let is_low_traffic = self.is_low_traffic();
         let sum_logs = |count: fn(&Log) -> u32| replica.list_logs().iter().map(|log| u64::from(count(log))).sum();
-        let known_entry_count = sum_logs(|log| log.get_claimed_accepted());
-        self.window_load.record_contact(window_bytes, known_entry_count, sum_logs(Log::count_missing_entries));
+        let take_sample = || BacklogSample {
+            known_entry_count: sum_logs(Log::get_claimed_accepted),
+            missing_entry_count: sum_logs(Log::count_missing_entries),
+            is_low_traffic,
+        };
+        // The office has no windows of its own to divide.
+        let is_charger = replica.get_own_log().is_some();
+        if is_charger && (self.window_load.record_backlog(take_sample, time) | self.contact_rate.take_long_interval()) {
+            save_value(replica.get_data_disk_mut(), LOAD_FILE, LOAD_VERSION, &(&self.contact_rate, &self.window_load))?;
+        }
+        Ok(())
     }
 
     /// Returns whether this contact exchanges checkpoints. While a day's arrivals exceed the window, their bytes delay
@@ -127,6 +140,7 @@ impl Gossip {
     pub fn exchanges_checkpoints(&self, window_bytes: usize, replica: &Replica, salt: &Salt) -> bool {
         let max_entry_count = window_bytes / SIZES.operations_bytes;
         self.is_low_traffic()
+            || self.window_load.is_overloaded()
             || self.has_distant_valleys
             || self.arrivals.estimate_daily_count() <= max_entry_count
             || replica.count_lag_entries() as usize > max_entry_count

@@ -118,6 +118,7 @@ impl GossipView<'_> {
             out_of_order_blocks: self.replica.get_out_of_order_blocks().list_runs(),
             is_low_traffic,
             is_busy: !self.gossip.contact_rate.is_low(),
+            is_overloaded: self.gossip.window_load.is_overloaded(),
             defers_records: is_low_traffic && can_defer_records(self.replica),
             public_digest: compute_public_digest(self.replica.get_directory()),
             ..Summary::default()

@@ -274,7 +274,7 @@ impl Contact {
                 }
                 let checkpoints = node.list_checkpoint_positions(&self.link, &self.salt, time);
                 node.send_snapshot_requests(&mut self.link, time);
-                node.gossip.record_window(self.link.get_window_bytes(), &node.replica);
+                node.gossip.record_window(self.link.get_window_bytes());
                 let followed_logs = node.list_followed_logs(&self.link);
                 let mut summary = Box::new(Summary { checkpoints, followed_logs, ..node.summarize(&self.salt, time) });
                 self.known_convictions =

@@ -158,6 +158,7 @@ impl Node {
         self.begin_consensus().update_stall_checkpoint(time)?;
         self.begin_consensus().update_awaited_votes(time)?;
         self.store.write_durably(|_| Ok(self.gossip.overdue.update_and_save(&mut self.replica, time)?))?;
+        self.store.write_durably(|_| Ok(self.gossip.update_and_save_load(&mut self.replica, time)?))?;
         self.store.write_durably(|_| Ok(self.evidence.save_accusations(self.replica.get_data_disk_mut(), time)?))?;
         self.save_clock(time)?;
         self.store.compact_if_due(&mut self.replica, self.evidence.get_convictions(), time)?;

@@ -29,6 +29,8 @@ struct QueuedValley {
     valley: ValleyIndex,
     /// The entries that the certificate adds to the peer's.
     lead_entry_count: u64,
+    /// A restart loses the peer's certificates, though not their heads.
+    has_peer_certificate: bool,
     /// See [`ValleyCheckpoints::arrival_index`].
     arrival_index: u64,
     /// The certificate, if there is one, is the first.
@@ -146,6 +148,7 @@ impl QueuedValley {
             transfers: select_list(),
             valley,
             arrival_index: held.arrival_index,
+            has_peer_certificate: position.rank > Some(Default::default()),
             lead_entry_count: held.get_rank().entry_count.saturating_sub(position.rank.unwrap_or_default().entry_count),
         }
     }
@@ -214,6 +217,26 @@ impl CheckpointQueue {
         sender.limit_bytes(LIMITS.certificates.scale_bytes(sender.get_window_bytes()), |sender| {
             selected.iter_mut().for_each(|queued| queued.send_certificate(sender, &holds_entries));
             selected.iter_mut().for_each(|queued| queued.send_transfers(sender));
+        });
+    }
+
+    /// Sends an overloaded charger every certificate, and then the transfer lists. `priority_valleys` lead, then those
+    /// of which it has none, from a random one on, and then those that add most per byte.
+    pub fn send_all_certificates(
+        &mut self,
+        sender: &mut Sender,
+        priority_valleys: &[ValleyIndex],
+        holds_entries: impl Fn(ChargerId, u32) -> bool,
+    ) {
+        self.0.sort_by_cached_key(|queued| {
+            let rank = queued.has_peer_certificate.then(|| Reverse(queued.compute_lead_ratio()));
+            (!priority_valleys.contains(&queued.valley), rank)
+        });
+        sender.limit_bytes(sender.allot_bytes(LIMITS.overloaded_certificates), |sender| {
+            self.0.iter_mut().for_each(|queued| queued.send_certificate(sender, &holds_entries));
+        });
+        sender.limit_bytes(sender.allot_bytes(LIMITS.overloaded_transfer_lists), |sender| {
+            self.0.iter_mut().for_each(|queued| queued.send_transfers(sender));
         });
     }
 

@@ -31,9 +31,8 @@ fn list_validators() -> Vec<ChargerId> {
     ChargerId::range(0..9).collect()
 }
 
-/// Returns a cooperative in which `QUIET` holds nothing, and the bytes of one valley. In each, `log_count` logs have
-/// `final_length` final entries, of which `certified_length` have a certificate: a round has only one.
-fn create_backlog(log_count: u32, certified_length: u32, final_length: u32) -> (Cooperative, u32) {
+/// Returns a cooperative, and `log_count` empty logs of each of the valleys 1 to 3.
+fn create_cooperative(log_count: u32) -> (Cooperative, Vec<Branch>) {
     let mut cooperative = Cooperative::new(&FOUNDING);
     for machine in &mut cooperative.machines {
         machine.policy = build_set().into();
@@ -41,14 +40,25 @@ fn create_backlog(log_count: u32, certified_length: u32, final_length: u32) -> (
     }
     cooperative.office = open_empty_office(&FOUNDING, build_set().into(), 0);
     let logs = LOGS.into_iter().flat_map(|last| ChargerId::range(last.0 + 1 - log_count..last.0 + 1));
-    let mut branches = Vec::from_iter(logs.map(|log| Branch::new(&FOUNDING, log)));
+    (cooperative, logs.map(|log| Branch::new(&FOUNDING, log)).collect())
+}
+
+/// Makes `length` entries of each branch final at the validators.
+fn extend_logs(cooperative: &mut Cooperative, branches: &mut [Branch], length: u32) {
+    for branch in branches {
+        branch.append_filler(length - branch.get_length(), 0);
+        cooperative.machines[0].charger.get_node_mut().receive_segments(&branch.encode()).unwrap();
+    }
+    cooperative.gossip_among(&list_validators());
+    cooperative.gossip_among(&list_validators());
+}
+
+/// Returns a cooperative in which `QUIET` holds nothing, and the bytes of one valley. In each, `log_count` logs have
+/// `final_length` final entries, of which `certified_length` have a certificate: a round has only one.
+fn create_backlog(log_count: u32, certified_length: u32, final_length: u32) -> (Cooperative, u32) {
+    let (mut cooperative, mut branches) = create_cooperative(log_count);
     for length in [certified_length, final_length] {
-        for branch in &mut branches {
-            branch.append_filler(length - branch.get_length(), 0);
-            cooperative.machines[0].charger.get_node_mut().receive_segments(&branch.encode()).unwrap();
-        }
-        cooperative.gossip_among(&list_validators());
-        cooperative.gossip_among(&list_validators());
+        extend_logs(&mut cooperative, &mut branches, length);
     }
     assert_eq!(
         cooperative.machines[0].find_certified_checkpoint(LOGS[0]).unwrap().get_length(LOGS[0]),
@@ -62,6 +72,10 @@ fn create_backlog(log_count: u32, certified_length: u32, final_length: u32) -> (
 /// Sends the courier to `QUIET`, a day after its last visitor.
 fn visit_quiet_charger(cooperative: &mut Cooperative, window_bytes: u32) {
     cooperative.time += DAY_S;
+    run_quiet_contact(cooperative, window_bytes);
+}
+
+fn run_quiet_contact(cooperative: &mut Cooperative, window_bytes: u32) {
     let plug_in = PlugIn { window_bytes, ..cooperative.plan_plug_in(0) };
     let exchange = run_contact(&mut cooperative.courier, &mut cooperative.machines[QUIET].charger, plug_in, usize::MAX);
     assert!(exchange.outcome.is_synced, "{exchange:?}");
@@ -117,6 +131,46 @@ fn overloaded_charger_follows_fewer_valleys_and_ends_with_every_entry_within_twi
     states.dedup();
     assert_eq!(states, [false, true, false]);
     assert_eq!(list_final_lengths(&cooperative), [3_000; 3]);
+}
+
+/// Each day adds `daily_length` entries to 24 logs, and brings `QUIET` a burst of `visit_count` short windows.
+fn check_overload(daily_length: u32, visit_count: u32, window_bytes: u32, restarts: bool) {
+    let (mut cooperative, mut branches) = create_cooperative(8);
+    let list_certified_lengths = |cooperative: &Cooperative| LOGS.map(|it| get_replica(cooperative).get_certified_length(it));
+    for day in 1..=8 {
+        cooperative.time += DAY_S;
+        extend_logs(&mut cooperative, &mut branches, day * daily_length);
+        for _ in 0..visit_count {
+            if restarts {
+                cooperative.machines[QUIET].restart(0);
+            }
+            run_quiet_contact(&mut cooperative, window_bytes);
+        }
+        if day >= 7 {
+            assert_eq!(list_certified_lengths(&cooperative), [day * daily_length; 3], "day={day}");
+            assert_eq!(get_replica(&cooperative).get_log_state(LOGS[1]), ValleyState::Certified, "day={day}");
+        }
+    }
+    assert!(list_final_lengths(&cooperative)[1] < 6 * daily_length, "{:?}", list_final_lengths(&cooperative));
+
+    (0..2).for_each(|_| visit_quiet_charger(&mut cooperative, DEFAULT_WINDOW_BYTES));
+    assert_eq!(list_final_lengths(&cooperative), [8 * daily_length; 3]);
+    assert_ne!(get_replica(&cooperative).get_log_state(LOGS[1]), ValleyState::Certified);
+}
+
+#[test]
+fn charger_with_a_growing_backlog_gets_every_certified_head_and_later_every_entry() {
+    check_overload(64, 1, 8_000, false);
+}
+
+#[test]
+fn charger_that_restarts_before_each_visit_notices_its_growing_backlog() {
+    check_overload(64, 1, 8_000, true);
+}
+
+#[test]
+fn charger_whose_visits_come_in_bursts_notices_its_growing_backlog() {
+    check_overload(1_024, 20, 5_000, false);
 }
 
 #[test]

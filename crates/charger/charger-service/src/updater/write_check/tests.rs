@@ -140,6 +140,7 @@ fn refuses_a_later_version_or_another_layout_of_any_file() {
         "stall-checkpoint",
         "awaited-votes",
         "overdue-checkpoint",
+        "window-load",
         "accusation-times",
         "stop-requests",
         "void-requests",
