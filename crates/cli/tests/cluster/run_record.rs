@@ -6,19 +6,21 @@ use serde_json::Value;
 
 use crate::fixture::Fixture;
 
-/// Simulates `scenario` into `run`.
-fn list_failed_checks(fixture: &Fixture) -> Vec<String> {
+/// Simulates `scenario` into `run`. Returns the names of the failed checks, and of the inconclusive ones.
+fn list_failed_checks(fixture: &Fixture) -> [Vec<String>; 2] {
     fixture.create_command("sim scenario --output-directory run").output().unwrap();
     let output = fixture.create_command("check scenario run --json").output().unwrap();
     let verdicts: Value = serde_json::from_slice(&output.stdout).unwrap();
-    let failed = verdicts["checks"].as_array().unwrap().iter().filter(|check| check["status"] == "failed");
-    failed.map(|check| check["name"].as_str().unwrap().to_owned()).collect()
+    ["failed", "inconclusive"].map(|status| {
+        let checks = verdicts["checks"].as_array().unwrap().iter().filter(|check| check["status"] == status);
+        checks.map(|check| check["name"].as_str().unwrap().to_owned()).collect()
+    })
 }
 
 #[test]
 fn short_drain_reverses_no_finality() {
     let fixture = Fixture::with_scenario(&GeneratorOptions { seed: 2, drain_day_count: 2, ..Default::default() });
-    assert_eq!(list_failed_checks(&fixture), ["receipts_durable", "equal_ledgers"]);
+    assert_eq!(list_failed_checks(&fixture), [&["receipts_durable"][..], &["equal_ledgers", "certified_heads_everywhere"]]);
     assert!(fixture.get_path("run/late_lengths.csv").exists());
 }
 
@@ -37,7 +39,7 @@ fn credit_is_conserved_if_the_office_ends_behind_the_first_charger() {
     scenario.write(&fixture.get_path("scenario")).unwrap();
     let failed_checks = list_failed_checks(&fixture);
     assert!(fixture.get_path("run/office_ledger.csv").exists());
-    assert_eq!(failed_checks, ["equal_ledgers"]);
+    assert_eq!(failed_checks, [&[][..], &["equal_ledgers", "certified_heads_everywhere"]]);
 }
 
 #[test]

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::successor_logs::join_charger_logs;
 use crate::update_observer::UpdateObserver;
 
-/// Per charger. Before the drain has ended, nearly every log differs.
-const MAX_DIFFERENCE_COUNT: usize = 32;
+/// Of all observers together: every pair of 2,000 chargers. Before the drain has ended, nearly every log differs.
+const MAX_DIFFERENCE_COUNT: usize = 4_000_000;
 
 /// The entry of a sampled receipt.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
@@ -381,7 +381,7 @@ pub fn list_log_ends(replica: &Replica) -> Vec<LogEnd> {
     replica.list_log_ids().map(describe_log).collect()
 }
 
-/// Returns the first few logs whose final prefix in `report` is not the one in `reference`, and every such abandoned log.
+/// Returns the first logs whose final prefix in `report` is not the one in `reference`, and every such abandoned log.
 fn list_differences(report: &ReplicaReport, reference: &[LogEnd]) -> Vec<audit::Difference> {
     let (observer, ends) = (report.replica.charger, &report.compact_ends);
     let get_prefix = |end: &LogEnd| (end.final_length, end.final_hash_prefix);
@@ -393,9 +393,10 @@ fn list_differences(report: &ReplicaReport, reference: &[LogEnd]) -> Vec<audit::
         final_length: end.final_length.into(),
         held_length: u64::from(end.final_length) + u64::from(end.pending_count),
         final_hash: report.abandoned_hashes.get(&charger).copied().filter(|_| end.final_length <= other.final_length),
+        final_hash_prefix: end.final_hash_prefix.filter(|_| end.final_length > 0),
     };
-    let rows = differing.map(describe).enumerate();
-    rows.filter(|(index, row)| *index < MAX_DIFFERENCE_COUNT || row.final_hash.is_some()).map(|(_, row)| row).collect()
+    let (rows, max_count) = (differing.map(describe).enumerate(), MAX_DIFFERENCE_COUNT / ends.len().max(1));
+    rows.filter(|(index, row)| *index < max_count || row.final_hash.is_some()).map(|(_, row)| row).collect()
 }
 
 /// Lists at least one row. `find_driver` takes a driver's number.

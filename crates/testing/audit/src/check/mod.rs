@@ -2,14 +2,17 @@
 
 mod agreement;
 mod allowances;
+mod certified_heads;
 mod completeness;
 mod convergence;
 mod credit;
+mod drain;
 mod proofs;
 mod receipts;
 mod tariffs;
 mod vouchers;
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use cowbridge_scenario::Scenario;
@@ -29,7 +32,7 @@ struct Check {
 }
 
 #[rustfmt::skip]
-const CHECKS: [Check; 15] = [
+const CHECKS: [Check; 16] = [
     Check { name: "receipts_durable", promise: Some(1), evaluate: receipts::check_durability,
         statement: "Every receipt of an honest charger is in the final ledger, unless all copies were lost." },
     Check { name: "no_conflicting_finality", promise: Some(2), evaluate: agreement::check_conflicts,
@@ -44,6 +47,8 @@ const CHECKS: [Check; 15] = [
         statement: "Each log is numbered from 0 without gaps." },
     Check { name: "equal_ledgers", promise: Some(6), evaluate: convergence::check_convergence,
         statement: "An entry that is final at one honest charger becomes final at all." },
+    Check { name: "certified_heads_everywhere", promise: Some(6), evaluate: certified_heads::check_certified_heads,
+        statement: "Every surviving honest charger knows the final head of every log." },
     Check { name: "finality_never_reversed", promise: Some(7), evaluate: agreement::check_reversals,
         statement: "An entry that was final anywhere stays final." },
     Check { name: "no_honest_conviction", promise: None, evaluate: proofs::check_innocence,
@@ -64,7 +69,7 @@ const CHECKS: [Check; 15] = [
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Verdicts {
-    /// No check failed.
+    /// No check failed or was inconclusive.
     pub passed: bool,
     pub checks: Vec<Verdict>,
 }
@@ -85,6 +90,8 @@ pub struct Verdict {
 pub enum Status {
     Passed,
     Failed,
+    /// Chargers differ, but the drain was too short to require their equality. It is no pass.
+    Inconclusive,
     /// The record has nothing that this check applies to.
     NotExercised,
 }
@@ -95,6 +102,8 @@ pub struct Findings {
     pub violation_count: u64,
     /// The first few violations.
     pub examples: Vec<String>,
+    /// For each charger that differs after a short drain, why its drain was too short.
+    pub inconclusive_reasons: BTreeSet<String>,
     /// Facts that do not fail the check.
     pub notes: Vec<String>,
 }
@@ -110,6 +119,18 @@ impl Findings {
             }
         }
     }
+
+    /// Like [`Self::require`], but with a `short_drain_reason` a false condition is inconclusive.
+    fn require_after_drain(
+        &mut self,
+        short_drain_reason: Option<&str>,
+        holds: bool,
+        describe_violation: impl FnOnce() -> String,
+    ) {
+        let new_reason = short_drain_reason.filter(|&reason| !holds && !self.inconclusive_reasons.contains(reason));
+        self.inconclusive_reasons.extend(new_reason.map(str::to_owned));
+        self.require(holds || short_drain_reason.is_some(), describe_violation);
+    }
 }
 
 /// Evaluates every check. All indexes in `record` must be valid in `scenario`, as `RunRecord::load` guarantees.
@@ -124,19 +145,30 @@ pub(crate) fn check_run(run: &Run) -> Verdicts {
             (check.evaluate)(run, &mut findings);
             let status = match (findings.checked_count, findings.violation_count) {
                 (0, _) => Status::NotExercised,
-                (_, 0) => Status::Passed,
+                (_, 0) if findings.inconclusive_reasons.is_empty() => Status::Passed,
+                (_, 0) => Status::Inconclusive,
                 _ => Status::Failed,
             };
             Verdict { name: check.name, promise: check.promise, statement: check.statement, status, findings }
         })
         .collect();
-    Verdicts { passed: checks.iter().all(|verdict| verdict.status != Status::Failed), checks }
+    Verdicts { passed: checks.iter().all(|verdict| !verdict.status.prevents_pass()), checks }
 }
 
 impl Verdicts {
     /// Returns the names of the checks that failed.
     pub fn list_failed_checks(&self) -> Vec<&'static str> {
-        self.checks.iter().filter(|verdict| verdict.status == Status::Failed).map(|verdict| verdict.name).collect()
+        self.list_checks(Status::Failed)
+    }
+
+    pub fn list_checks(&self, status: Status) -> Vec<&'static str> {
+        self.checks.iter().filter(|verdict| verdict.status == status).map(|verdict| verdict.name).collect()
+    }
+}
+
+impl Status {
+    pub fn prevents_pass(self) -> bool {
+        matches!(self, Self::Failed | Self::Inconclusive)
     }
 }
 
@@ -145,6 +177,7 @@ impl fmt::Display for Status {
         formatter.pad(match self {
             Self::Passed => "passed",
             Self::Failed => "FAILED",
+            Self::Inconclusive => "INCONCLUSIVE",
             Self::NotExercised => "not exercised",
         })
     }
@@ -162,13 +195,17 @@ impl fmt::Display for Verdicts {
                     "", findings.violation_count, findings.checked_count
                 )?;
             }
-            for line in findings.examples.iter().chain(&findings.notes) {
+            for line in findings.examples.iter().chain(&findings.inconclusive_reasons).chain(&findings.notes) {
                 writeln!(formatter, "{:16}{line}", "")?;
             }
         }
-        match self.list_failed_checks().as_slice() {
-            [] => write!(formatter, "No check failed."),
-            names => write!(formatter, "Failed checks: {}.", names.join(", ")),
+        if self.passed {
+            return write!(formatter, "No check failed.");
         }
+        let lists = [("Failed", Status::Failed), ("Inconclusive", Status::Inconclusive)].into_iter().filter_map(|(label, status)| {
+            let names = self.list_checks(status);
+            (!names.is_empty()).then(|| format!("{label} checks: {}.", names.join(", ")))
+        });
+        write!(formatter, "{}", Vec::from_iter(lists).join(" "))
     }
 }

@@ -188,6 +188,8 @@ pub struct Difference {
     pub held_length: u64,
     /// The hash of the last final entry of an abandoned log, if `final_length` is at most the ledger's.
     pub final_hash: Option<Hash>,
+    /// The first bytes of the hash of the last final entry of any log.
+    pub final_hash_prefix: Option<[u8; 3]>,
 }
 
 /// At the end, `observer` holds `final_length` entries of the log of `charger` as final, applied or not.

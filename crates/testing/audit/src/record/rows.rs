@@ -45,8 +45,9 @@ impl Resolver {
     }
 }
 
-fn parse_hash(cell: Cell) -> Result<Hash, TableError> {
-    hex::FromHex::from_hex(cell.require_text()?).map_err(|_| cell.reject("is not 64 hexadecimal digits"))
+fn parse_hash<Bytes: hex::FromHex>(cell: Cell) -> Result<Bytes, TableError> {
+    let reject = |_| cell.reject(format!("is not {} hexadecimal digits", 2 * size_of::<Bytes>()));
+    Bytes::from_hex(cell.require_text()?).map_err(reject)
 }
 
 fn parse_energy(cell: Cell) -> Result<i64, TableError> {
@@ -255,12 +256,13 @@ impl RecordRow for ChargerCost {
 impl RecordRow for Difference {
     const FILE_NAME: &str = "differences.csv";
     const COLUMNS: &[&str] = &["observer_id", "charger_id", "final_length", "held_length"];
-    const OPTIONAL_COLUMNS: &[&str] = &["final_hash"];
+    const OPTIONAL_COLUMNS: &[&str] = &["final_hash", "final_hash_prefix"];
 
     fn write_row(&self, writer: &mut TableWriter<Vec<u8>>, scenario: &Scenario) -> io::Result<()> {
         let (observer, charger) = (scenario.get_charger_id(self.observer), scenario.get_charger_id(self.charger));
         let hash = OrEmpty(self.final_hash.map(hex::encode));
-        writer.write_row(&[&observer, &charger, &self.final_length, &self.held_length, &hash])
+        let hash_prefix = OrEmpty(self.final_hash_prefix.map(hex::encode));
+        writer.write_row(&[&observer, &charger, &self.final_length, &self.held_length, &hash, &hash_prefix])
     }
 
     fn parse_row(row: &Row, resolver: &Resolver) -> Result<Self, TableError> {
@@ -270,6 +272,7 @@ impl RecordRow for Difference {
             final_length: row.get_cell("final_length").parse_integer()?,
             held_length: row.get_cell("held_length").parse_integer()?,
             final_hash: row.get_cell("final_hash").parse_optional(parse_hash)?,
+            final_hash_prefix: row.get_cell("final_hash_prefix").parse_optional(parse_hash)?,
         })
     }
 }

@@ -27,7 +27,9 @@ pub fn render_page(report: &Report) -> Markup {
             body {
                 h1 {
                     "Cowbridge run report: "
-                    @if report.verdicts.passed { span.passed { "no check failed" } } @else { span.failed { "FAILED" } }
+                    @if report.verdicts.passed { span.passed { "no check failed" } }
+                    @else if report.verdicts.list_failed_checks().is_empty() { span.failed { "INCONCLUSIVE" } }
+                    @else { span.failed { "FAILED" } }
                 }
                 (render_introduction(report))
                 @for warning in &report.warnings { p.warning { (warning) } }
@@ -62,11 +64,12 @@ fn render_verdicts(verdicts: &Verdicts) -> Markup {
                         @if let Some(number) = verdict.promise { b { "Promise " (number) ". " } }
                         (verdict.statement)
                         @for example in &verdict.findings.examples { small.failed { (example) } }
+                        @for reason in &verdict.findings.inconclusive_reasons { small.failed { (reason) } }
                         @for note in &verdict.findings.notes { small { (note) } }
                     }
                     td { (format_count(verdict.findings.checked_count)) }
                     td { (format_count(verdict.findings.violation_count)) }
-                    td.status.passed[verdict.status == Status::Passed].failed[verdict.status == Status::Failed] {
+                    td.status.passed[verdict.status == Status::Passed].failed[verdict.status.prevents_pass()] {
                         (verdict.status)
                     }
                 }

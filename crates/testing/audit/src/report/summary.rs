@@ -59,7 +59,9 @@ pub fn render_findings(report: &Report) -> Markup {
         dl #findings {
             dt { "Were the promises kept?" }
             dd {
-                @if report.verdicts.passed { "Yes. " } @else {
+                @if report.verdicts.passed { "Yes. " } @else if count_checks(Status::Failed) == 0 {
+                    b.failed { "Not shown: the drain was too short. Inconclusive checks: " (count_checks(Status::Inconclusive)) ". " }
+                } @else {
                     b.failed { "No. Failed checks: " (count_checks(Status::Failed)) ". " }
                 }
                 (count_checks(Status::Passed)) " of " (report.verdicts.checks.len()) " checks passed, and "

@@ -124,6 +124,7 @@ fn promise_6_fails_on_unequal_ledgers() {
             final_length: 2,
             held_length: 3,
             final_hash: None,
+            final_hash_prefix: None,
         });
     });
     assert_violation(name, "no row of observer_id=C2", |record| record.finality.truncate(5));

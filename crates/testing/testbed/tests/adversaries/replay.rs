@@ -5,7 +5,7 @@ use std::panic::RefUnwindSafe;
 use std::sync::Arc;
 
 use anyhow::Context;
-use cowbridge_audit::{Metrics, RunRecord, Status, check_record};
+use cowbridge_audit::{Metrics, RunRecord, check_record};
 use cowbridge_charger::Tuning;
 use cowbridge_node::Node;
 use cowbridge_protocol::{ChargerId, Directory, Roster};
@@ -196,8 +196,11 @@ impl Replay {
         };
         let verdicts = check_record(&self.scenario, &record);
         let failures =
-            verdicts.checks.iter().filter(|check| check.status == Status::Failed && is_promised(&check.name));
-        let mut failures = BTreeMap::from_iter(failures.map(|check| (check.name, check.findings.examples[0].clone())));
+            verdicts.checks.iter().filter(|check| check.status.prevents_pass() && is_promised(&check.name));
+        let mut failures = BTreeMap::from_iter(failures.map(|check| {
+            let description = check.findings.examples.first().or(check.findings.inconclusive_reasons.first());
+            (check.name, description.unwrap().clone())
+        }));
         // `check` only reports a late difference in a tampered log. Here `convergence` decides whether it may remain.
         let has_equal_ledgers = record.replicas.iter().all(|row| row.ledger_digest == record.replicas[0].ledger_digest);
         if impact.is_tolerated() && !has_equal_ledgers {
