@@ -20,7 +20,10 @@ fn list_failed_checks(fixture: &Fixture) -> [Vec<String>; 2] {
 #[test]
 fn short_drain_reverses_no_finality() {
     let fixture = Fixture::with_scenario(&GeneratorOptions { seed: 2, drain_day_count: 2, ..Default::default() });
-    assert_eq!(list_failed_checks(&fixture), [&["receipts_durable"][..], &["equal_ledgers", "certified_heads_everywhere"]]);
+    assert_eq!(
+        list_failed_checks(&fixture),
+        [&["receipts_durable"][..], &["equal_ledgers", "certified_heads_everywhere"]]
+    );
     assert!(fixture.get_path("run/late_lengths.csv").exists());
 }
 

@@ -80,8 +80,8 @@ pub use snapshot_exchange::{
 pub use statement_cache::{Insertion, StatementCache, StatementPosition};
 pub use statement_queue::StatementQueue;
 pub use summary::{
-    BlockRun, EntryRequest, MAX_OUT_OF_ORDER_BLOCK_COUNT, MAX_OUT_OF_ORDER_LEAD, MAX_PRIORITY_LOG_COUNT, RecordSet,
-    Salt, Summary, WireSummary, limit_record_runs,
+    BlockRun, EntryRequest, MAX_ACCUSED_LOG_COUNT, MAX_OUT_OF_ORDER_BLOCK_COUNT, MAX_OUT_OF_ORDER_LEAD,
+    MAX_PRIORITY_LOG_COUNT, RecordSet, Salt, Summary, WireSummary, limit_record_runs,
 };
 pub use summary_scope::{Listing, SummaryScope};
 pub use tolerance::{check_invalid_signature_count, tolerate_unknown_charger, verify_statements};

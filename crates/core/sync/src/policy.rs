@@ -90,6 +90,8 @@ pub struct DownloadPolicy {
     pub untaken_entries_threshold: Share,
     /// The entries before an accused one, without which no charger can check the accusation.
     pub accused_prefixes: Share,
+    /// The same after 30 days, when only a charger that few phones visit can still lack the conviction.
+    pub old_accused_prefixes: Share,
     pub urgent_records: Share,
     /// The records that the nearby chargers need precede the others of `latest_records`, and of `requested_records`.
     pub prefers_local_records: bool,
@@ -121,6 +123,7 @@ impl DownloadPolicy {
     const USUAL: Self = Self {
         untaken_entries_threshold: Share::new(1, 32),
         accused_prefixes: Share::new(2, 3),
+        old_accused_prefixes: Share::new(1, 16),
         urgent_records: Share::new(1, 8),
         prefers_local_records: false,
         latest_records: Share::new(1, 8),
@@ -190,7 +193,7 @@ pub struct UploadPolicy {
     /// charger's. Otherwise all precede the entries.
     pub min_bundled_lead_minutes: Option<u32>,
     pub branches: Share,
-    /// The logs against which this upload brings an accusation.
+    /// The logs against which this upload brings an accusation, or the charger keeps one.
     pub accused_entries: Share,
     /// If it is set, the statements of distant valleys follow everything else.
     pub distant_statements: Option<Share>,

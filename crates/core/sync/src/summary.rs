@@ -23,6 +23,8 @@ pub const MAX_OUT_OF_ORDER_BLOCK_COUNT: usize = 4_096;
 /// a week old, and a Byzantine node can fill only 16 slots with its own log.
 pub const MAX_OUT_OF_ORDER_LEAD: u32 = 1_024;
 pub const MAX_PRIORITY_LOG_COUNT: usize = 8;
+/// They fit into the extensions.
+pub const MAX_ACCUSED_LOG_COUNT: usize = 16;
 /// The tag of [`Summary::defers_records`] among the extensions.
 const DEFERS_RECORDS_TAG: u32 = 1;
 /// The tag of [`Summary::public_digest`].
@@ -31,6 +33,8 @@ const PUBLIC_DIGEST_TAG: u32 = 2;
 const IS_BUSY_TAG: u32 = 3;
 /// The tag of [`Summary::is_overloaded`].
 const IS_OVERLOADED_TAG: u32 = 4;
+/// The tag of [`Summary::accused_logs`].
+const ACCUSED_LOGS_TAG: u32 = 5;
 
 /// Chosen by the charger for one contact.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
@@ -88,6 +92,8 @@ pub struct Summary {
     pub requested_heads: Vec<RequestedHead>,
     /// From a charger: those against which it has evidence.
     pub convicted: Vec<ChargerId>,
+    /// From a charger: the logs whose entries it needs to check an accusation.
+    pub accused_logs: Vec<ChargerId>,
     /// From a charger: entries that its quorum has accepted and that it lacks. This is its request for old entries.
     /// From a phone: the same figure for the charger on whose behalf it asks, or 0 if its requests are not urgent.
     pub lag_entry_count: u32,
@@ -233,13 +239,21 @@ impl Summary {
     /// A phone's summary is coded against the `reference` that the charger has just sent; a charger's has none.
     pub fn encode(&self, reference: Option<&Summary>) -> Box<WireSummary> {
         let mut extensions = self.extensions.clone();
-        for (tag, is_set) in [(DEFERS_RECORDS_TAG, self.defers_records), (IS_BUSY_TAG, self.is_busy), (IS_OVERLOADED_TAG, self.is_overloaded)] {
+        for (tag, is_set) in [
+            (DEFERS_RECORDS_TAG, self.defers_records),
+            (IS_BUSY_TAG, self.is_busy),
+            (IS_OVERLOADED_TAG, self.is_overloaded),
+        ] {
             if is_set {
                 extensions = extensions.with_field(tag, &()).expect("the own extensions are short");
             }
         }
         if let Some(digest) = &self.public_digest {
             extensions = extensions.with_field(PUBLIC_DIGEST_TAG, digest).expect("the own extensions are short");
+        }
+        if !self.accused_logs.is_empty() {
+            extensions =
+                extensions.with_field(ACCUSED_LOGS_TAG, &self.accused_logs).expect("the own extensions are short");
         }
         let listing = reference.unwrap_or(self).listing.as_ref();
         let mut statements = Cow::Borrowed(&self.statements[..]);
@@ -284,6 +298,7 @@ impl Summary {
             statements: decode_statements(&wire.statements)?,
             requested_heads: wire.requested_heads,
             convicted: wire.convicted,
+            accused_logs: wire.extensions.read_field(ACCUSED_LOGS_TAG).unwrap_or_default(),
             lag_entry_count: wire.lag_entry_count,
             priority_logs: wire.priority_logs,
             out_of_order_blocks: wire.out_of_order_blocks,

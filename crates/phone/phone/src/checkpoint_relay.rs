@@ -35,8 +35,7 @@ pub(crate) struct CheckpointRelay {
 }
 
 impl CheckpointRelay {
-    /// Sends the phone's positions, and `share` of the window of the checkpoints that the charger lacks, after all
-    /// certificates if it is overloaded. Returns the others.
+    /// Sends the phone's positions, and `share` of the window of the checkpoints that the charger lacks. Returns the others.
     pub fn begin_exchange(
         &mut self,
         sender: &mut Sender,
@@ -62,10 +61,6 @@ impl CheckpointRelay {
         let mut queue = CheckpointQueue::new(&self.cache, &peer_positions, directory, salt);
         let budget_bytes = share.scale_bytes(sender.get_window_bytes());
         let holds_entries = |log, length| !summary.get_log(log).is_skipped && length <= summary.get_log(log).end;
-        if summary.is_overloaded {
-            let priority_valleys = Vec::from_iter(summary.priority_logs.iter().filter_map(|&log| valleys.find_valley(log)));
-            queue.send_all_certificates(sender, &priority_valleys, holds_entries);
-        }
         queue.send_checkpoints(sender, budget_bytes, true, holds_entries);
         queue
     }

@@ -3,12 +3,12 @@
 //! A tampered charger can hand out false accusations. They displace neither a proof nor another charger's accusation,
 //! in the cache or in an upload.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{ChargerId, Evidence};
-use cowbridge_sync::{AccusationClass, EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT, Salt};
+use cowbridge_sync::{AccusationClass, EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT, Salt, Summary};
 use serde::{Deserialize, Serialize};
 
 /// After this time an accusation stays only while chargers report the conviction.
@@ -80,6 +80,19 @@ impl EvidenceCache {
         let is_of_entry = |evidence| AccusationClass::from_evidence(evidence) == Some(AccusationClass::Entry);
         let accusations = self.accusations.iter().filter(move |held| is_of_entry(&held.evidence));
         accusations.filter(move |held| held.arrival_time == time).map(|held| held.accused)
+    }
+
+    /// Lists, in ascending order, the logs against whose entries the phone carries an accusation.
+    pub fn list_accused_logs(&self) -> Vec<ChargerId> {
+        let is_of_entry = |evidence| AccusationClass::from_evidence(evidence) == Some(AccusationClass::Entry);
+        let accused = self.accusations.iter().filter(|held| is_of_entry(&held.evidence)).map(|held| held.accused);
+        Vec::from_iter(BTreeSet::from_iter(accused))
+    }
+
+    /// Lists those of [`Self::list_accused_logs`] that `peer` has convicted.
+    pub fn list_confirmed_logs(&self, peer: &Summary) -> Vec<ChargerId> {
+        let is_confirmed = |log: &ChargerId| log.to_index() < peer.logs.len() && peer.convicted.contains(log);
+        self.list_accused_logs().into_iter().filter(is_confirmed).collect()
     }
 
     /// Returns the evidence against chargers outside `convicted`: the proofs, and then the accusations, taking turns

@@ -1,6 +1,6 @@
 //! The cache of updates that a phone carries. All of it is verified, and all of it is disposable.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock};
 
 use cowbridge_ledger::Chain;
@@ -48,6 +48,8 @@ impl Default for CacheLimits {
 
 /// Several days of all but the busiest logs. Votes on earlier entries are long over.
 const AUTHORIZED_ENTRY_COUNT: u32 = 3 * BLOCK_LENGTH;
+/// Accused logs keep their entries within this fraction of the cache.
+const ACCUSED_CACHE_DIVISOR: usize = 4;
 pub(crate) const MAX_BRANCH_SEGMENT_COUNT: usize = 256;
 
 static EMPTY_CHAIN: LazyLock<Arc<Chain>> = LazyLock::new(Arc::default);
@@ -128,8 +130,22 @@ impl Relay {
         self.branches.iter().filter(move |segment| segment.get_log() == log).chain(self.get_chain(log).list_segments())
     }
 
+    /// Returns the smallest logs against whose entries the phone carries an accusation, within their part of the cache. No
+    /// charger can check an accusation without the first entries, which are otherwise the first to go.
+    fn select_protected_logs(&self) -> Vec<ChargerId> {
+        let measure_log = |log| (self.get_chain(log).list_segments().iter().map(measure_segment).sum::<usize>(), log);
+        let sizes = BTreeSet::from_iter(self.evidence.list_accused_logs().into_iter().map(measure_log));
+        let mut free_bytes = self.get_limits().segment_bytes / ACCUSED_CACHE_DIVISOR;
+        let take_log = |(byte_count, log)| {
+            free_bytes = free_bytes.checked_sub(byte_count)?;
+            Some(log)
+        };
+        sizes.into_iter().map_while(take_log).collect()
+    }
+
     /// Makes room for `incoming_bytes`, first by dropping authorizations. Then each log gives up its oldest blocks in
-    /// proportion to its size; what a lagging charger lacks goes last. Returns the chains as they were, if it has changed them.
+    /// proportion to its size; what a lagging charger lacks goes last, and so do accused logs. Returns the chains as they
+    /// were, if it has changed them.
     pub fn evict_segments(
         &mut self,
         incoming_bytes: usize,
@@ -151,6 +167,7 @@ impl Relay {
                 chain.edit_suffix(0, directory, |chain| chain.strip_until(length));
             }
         }
+        let accused_logs = self.select_protected_logs();
         for round in 0.. {
             self.chain_bytes = 0;
             for (log, chain) in ChargerId::enumerate(&mut self.chains) {
@@ -158,7 +175,9 @@ impl Relay {
                 // Round 0 only measures. Later rounds take more, and finally everything.
                 // The offset staggers the rounding, or short logs would give up nothing and long ones too much.
                 let evicted = &segments[..((segments.len() * round + log.to_index() % 8) / 8).min(segments.len())];
-                let protected_length = self.visits.find_lagging_length(log).filter(|_| round < 4).unwrap_or(u32::MAX);
+                let protected_length =
+                    if accused_logs.contains(&log) { Some(0) } else { self.visits.find_lagging_length(log) };
+                let protected_length = protected_length.filter(|_| round < 4).unwrap_or(u32::MAX);
                 let end = evicted.last().map_or(0, Segment::get_end).min(protected_length);
                 if segments.first().is_some_and(|segment| segment.get_end() <= end) {
                     chain.edit_suffix(0, directory, |chain| _ = chain.drain_until(end));

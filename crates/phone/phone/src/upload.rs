@@ -21,16 +21,17 @@ const MIN_DOWNLOAD_BYTES: usize = 32;
 /// A tampered charger can request heads that do not exist, so a request ends after this many contacts on average.
 const HEAD_REQUEST_CONTACT_COUNT: u8 = 16;
 
-/// Returns all logs from a random valley on, so that valleys arrive whole and phones differ.
-fn order_logs<'a>(valleys: &'a Valleys, salt: &Salt) -> impl Iterator<Item = ChargerId> + Clone + use<'a> {
+/// Returns the sorted `accused` logs, and then the others from a random valley on, so that valleys arrive whole and phones
+/// differ.
+fn order_logs<'a>(
+    valleys: &'a Valleys,
+    accused: &'a [ChargerId],
+    salt: &Salt,
+) -> impl Iterator<Item = ChargerId> + Clone + use<'a> {
     let valley_count = valleys.list_valleys().len();
-    valleys
-        .list_valleys()
-        .cycle()
-        .skip(salt.select_index(valley_count))
-        .take(valley_count)
-        .flat_map(|(_, valley)| &valley.logs)
-        .copied()
+    let rotated = valleys.list_valleys().cycle().skip(salt.select_index(valley_count)).take(valley_count);
+    let others = rotated.flat_map(|(_, valley)| &valley.logs).filter(|log| accused.binary_search(log).is_err());
+    accused.iter().chain(others).copied()
 }
 
 /// Returns the first `needs`, as far as they could arrive within `window_bytes`.
@@ -59,7 +60,8 @@ impl Relay {
         let old_chains = self.evict_segments(window_bytes, directory, summary);
         let mut own_summary = self.summarize(directory, recipient, window_bytes, time);
         let mut request = self.request_records(directory, recipient, &own_summary);
-        let report = self.report_missing_data(recipient, order_logs(directory.get_valleys(), salt));
+        let confirmed = self.evidence.list_confirmed_logs(summary);
+        let report = self.report_missing_data(recipient, order_logs(directory.get_valleys(), &confirmed, salt));
         let report = report.map(|(missing_data, is_busy)| match is_busy && link.get_wire_version() > Some(3) {
             true => Message::TransientMissingDataReport(missing_data),
             false => Message::MissingDataReport(missing_data),
@@ -79,7 +81,8 @@ impl Relay {
 
         let mut evidence = self.evidence.take_upload(&summary.convicted, salt, time);
         let accusations = evidence.iter().filter(|(_, evidence)| matches!(**evidence, Evidence::Accusation(_)));
-        let accused = Vec::from_iter(accusations.map(|&(accused, _)| accused));
+        let accused =
+            Vec::from_iter(accusations.map(|&(accused, _)| accused).chain(summary.accused_logs.iter().copied()));
         sender.send_evidence(&mut evidence, LIMITS.evidence.scale_bytes(window_bytes));
         opening_messages.iter().for_each(|message| _ = sender.send_message(message));
         self.commitments.upload_commitments(&mut sender, summary, salt, time);
@@ -134,6 +137,12 @@ impl Relay {
         sender.limit_bytes(sender.allot_bytes(policy.accused_entries), |sender| {
             self.send_pieces(sender, accused_pieces, usize::MAX, summary, &mut lengths);
         });
+        if summary.is_overloaded {
+            let priority_valleys =
+                Vec::from_iter(summary.priority_logs.iter().filter_map(|&log| valleys.find_valley(log)));
+            let holds_entries = |log, length| holds_hash(summary, &lengths, log, length);
+            checkpoints.send_all_certificates(&mut sender, &priority_valleys, holds_entries);
+        }
         let log_share_bytes = sender.allot_bytes(LIMITS.log);
         let mut unfinished = self.send_pieces(&mut sender, &leading_pieces, log_share_bytes, summary, &mut lengths);
         let mut upload = ValleyUpload {
@@ -312,8 +321,9 @@ impl Relay {
         let served = Vec::from_iter(
             lagging.map_or_else(|| Vec::from_iter(self.visits.list_current(charger)), |visit| vec![visit]),
         );
-        let order =
-            charger.into_iter().chain(order_logs(directory.get_valleys(), salt).filter(|&log| Some(log) != charger));
+        let confirmed = self.evidence.list_confirmed_logs(summary);
+        let others = order_logs(directory.get_valleys(), &confirmed, salt).filter(|&log| Some(log) != charger);
+        let order = charger.into_iter().chain(others);
         let requests = self.list_entry_requests(&served, lagging, recipient, order, window_bytes);
         Summary {
             logs,

@@ -74,26 +74,41 @@ impl ConsensusContext<'_> {
 
     /// See [`Node::receive_accusation`](crate::Node::receive_accusation).
     pub fn receive_accusation(&mut self, accusation: &Accusation, replay_count: &mut u32) -> Result<(), VerifyError> {
-        match accusation {
+        let has_replay = *replay_count > 0;
+        let (id, required_length) = match accusation {
             Accusation::FalseReceipt { nonce, sealed_receipt } => {
                 let receipt = Accusation::unseal_receipt(nonce, sealed_receipt, self.replica.get_ledger_keys())?;
-                self.evidence.receive_receipt(&receipt, self.replica, self.store)
+                receipt.verify(self.replica.get_directory())?;
+                self.evidence.receive_receipt(&receipt, replay_count, self.replica, self.store)?;
+                (receipt.terms.charger, receipt.terms.sequence.saturating_add(1))
             }
             Accusation::DoubleVote { shorter, longer } => {
-                self.evidence.receive_double_vote([shorter.clone(), longer.clone()], [], self.replica, self.store)
+                return self.evidence.receive_double_vote(
+                    [shorter.clone(), longer.clone()],
+                    [],
+                    self.replica,
+                    self.store,
+                );
             }
             Accusation::InvalidEntry { sequence, segment } => {
                 let segment = SegmentReader::new(self.replica.get_directory()).read_single(segment)?;
                 self.insert_segment(&segment);
                 let id = segment.get_log();
+                if !(segment.get_start()..segment.get_end()).contains(sequence) {
+                    return Ok(());
+                }
                 if !self.evidence.is_convicted(id)
                     && EvidenceChecker::new(self.replica).find_violation(&segment, *sequence, replay_count).is_some()
                 {
                     self.convict(id, Evidence::Accusation(Accusation::from_invalid_entry(&segment, *sequence)));
                 }
-                Ok(())
+                (id, *sequence)
             }
+        };
+        if !self.evidence.is_convicted(id) && (!has_replay || self.replica.get_held_length(id) < required_length) {
+            self.evidence.pending_accusations.insert_accusation(id, required_length, accusation);
         }
+        Ok(())
     }
 
     pub(super) fn convict(&mut self, charger: ChargerId, evidence: Evidence) {

@@ -41,7 +41,7 @@ impl<'a> EvidenceChecker<'a> {
     }
 
     /// See [`Node::is_receipt_false`](crate::Node::is_receipt_false).
-    pub fn is_receipt_false(&self, terms: &ReceiptTerms) -> bool {
+    pub fn is_receipt_false(&self, terms: &ReceiptTerms, replay_count: &mut u32) -> bool {
         let Some(log) =
             self.replica.list_logs().get(terms.charger.to_index()).filter(|log| terms.sequence < log.get_held())
         else {
@@ -49,6 +49,11 @@ impl<'a> EvidenceChecker<'a> {
         };
         let end = terms.sequence + 1;
         let extended = match log.get_content() {
+            // A distant log has no totals, which name the driver of a payment.
+            _ if !self.replica.has_totals(terms.charger) => self
+                .begin_replay(terms.charger, terms.sequence, replay_count)
+                .and_then(|state| self.replay_prefix(state, end))
+                .map(|state| LogContent::from_state(state, Notices::default())),
             content if end <= content.get_prefix().get_length() => None,
             LogContent::Applied(accounts) => {
                 let state = self.replay_prefix(accounts.get_state().clone(), end);
@@ -91,8 +96,8 @@ impl<'a> EvidenceChecker<'a> {
         let log = self.replica.list_logs().get(id.to_index()).filter(|_| is_held)?;
         let state = match log.get_accounts() {
             Some(accounts) if log.get_checked() <= sequence => accounts.get_state().clone(),
-            None if sequence <= MAX_UNCOUNTED_REPLAY_LENGTH => self.replica.find_replay_start(id),
-            _ => {
+            None => self.begin_replay(id, sequence, replay_count)?,
+            Some(_) => {
                 *replay_count = replay_count.checked_sub(1)?;
                 self.replica.find_replay_start(id)
             }
@@ -108,6 +113,12 @@ impl<'a> EvidenceChecker<'a> {
             Err(Rejection::Invalid(violation)) => Some(violation),
             _ => None,
         }
+    }
+
+    /// Returns the state from which to replay log `id`, which is not applied, up to `sequence`.
+    fn begin_replay(&self, id: ChargerId, sequence: u32, replay_count: &mut u32) -> Option<LogState> {
+        *replay_count = replay_count.checked_sub(u32::from(sequence > MAX_UNCOUNTED_REPLAY_LENGTH))?;
+        Some(self.replica.find_replay_start(id))
     }
 
     /// Returns the partial state of the followed branch at `length`. It needs the held operations after `state`, but

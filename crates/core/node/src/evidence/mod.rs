@@ -3,6 +3,7 @@
 mod checks;
 #[cfg(feature = "tamper")]
 mod collusion;
+mod pending_accusations;
 mod unmatched_receipts;
 mod vote_paths;
 
@@ -17,12 +18,13 @@ use cowbridge_protocol::{
 use cowbridge_storage::{Disk, StorageError, load_value, save_value};
 
 pub(crate) use self::checks::EvidenceChecker;
+use self::pending_accusations::PendingAccusations;
 use self::unmatched_receipts::UnmatchedReceipts;
 use self::vote_paths::{PathSearch, VotePaths};
 use crate::store::{Convictions, HaltCause, Store};
 use crate::{Identity, Replica};
 
-/// Outlasts a road closure. Without an end, phones would fetch every prefix again after each eviction.
+/// Outlasts a road closure. Afterwards the prefix of an accused entry gets only a small share of each download.
 const PREFIX_RELAY_DURATION_S: u64 = 30 * 86_400;
 const ACCUSATION_TIMES_FILE: &str = "accusation-times";
 const ACCUSATION_TIMES_VERSION: u16 = 2;
@@ -32,6 +34,7 @@ pub(crate) struct EvidenceStore {
     convictions: Convictions,
     /// Per accused charger, the first commit at which this node held the accusation.
     accusation_times: BTreeMap<ChargerId, i64>,
+    pub pending_accusations: PendingAccusations,
     unmatched_receipts: UnmatchedReceipts,
     vote_paths: VotePaths,
     #[cfg(feature = "tamper")]
@@ -46,6 +49,7 @@ impl EvidenceStore {
         Ok(Self {
             convictions,
             accusation_times,
+            pending_accusations: PendingAccusations::load(replica.get_data_disk())?,
             unmatched_receipts,
             vote_paths: VotePaths::load(replica)?,
             ..Self::default()
@@ -95,6 +99,7 @@ impl EvidenceStore {
     pub fn receive_receipt(
         &mut self,
         receipt: &Receipt,
+        replay_count: &mut u32,
         replica: &mut Replica,
         store: &mut Store,
     ) -> Result<(), VerifyError> {
@@ -105,7 +110,7 @@ impl EvidenceStore {
         }
         receipt.verify(replica.get_directory())?;
         // Whoever can check the receipt holds the key of its entry.
-        if EvidenceChecker::new(replica).is_receipt_false(&receipt.terms)
+        if EvidenceChecker::new(replica).is_receipt_false(&receipt.terms, replay_count)
             && replica.holds_claim(charger, &Claim { length: sequence + 1, hash: entry_hash })
             && let Some((_, key)) = replica.find_entry_coding(charger, sequence)
         {
@@ -207,6 +212,7 @@ impl EvidenceStore {
         replica.get_directory().share_value(&mut evidence);
         store.append_evidence(charger, evidence.clone());
         self.convictions.insert(charger, evidence);
+        self.pending_accusations.remove_log(charger);
         replica.drop_out_of_order_blocks(charger);
         replica.mark_dirty(charger);
         if Some(replica.get_directory().get_voter(charger)) == replica.get_voter() {
@@ -247,10 +253,11 @@ impl EvidenceStore {
         !is_stopped && self.find_conviction(charger, replica).is_none() && !replica.get_directory().is_retired(charger)
     }
 
-    /// Saves the unmatched receipts, and what lets other nodes check this node's accusations: their times, and the paths
+    /// Saves the unmatched receipts, the pending accusations, and what lets other nodes check this node's accusations: their times, and the paths
     /// of double votes.
     pub fn save_accusations(&mut self, disk: &mut dyn Disk, time: i64) -> Result<(), StorageError> {
         self.unmatched_receipts.save_commitments(disk, time)?;
+        self.pending_accusations.save_changes(disk)?;
         let mut vote_paths = std::mem::take(&mut self.vote_paths);
         let result = vote_paths.update_and_save(disk, |signer| self.is_recently_accused(signer, time), time);
         self.vote_paths = vote_paths;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Evidence};
+use cowbridge_sync::policy::DownloadPolicy;
 use cowbridge_sync::{AccusationClass, EvidencePosition, LogPosition, NO_AUTHORIZATIONS, Piece, Salt, Sender, Summary};
 
 use super::GossipView;
@@ -64,16 +65,35 @@ impl GossipView<'_> {
         missing.into_iter().map(|(_, id, evidence)| (id, evidence)).collect()
     }
 
-    /// Sends the entries before recently accused ones that the phone lacks, newest first, and moves its tips in `phone`.
+    /// Sends the entries before accused ones that the phone lacks, newest first, and moves its tips in `phone`.
     pub(super) fn send_accused_prefixes(
         &self,
         sender: &mut Sender,
-        phone: &mut Summary,
+        (phone, policy): (&mut Summary, &DownloadPolicy),
         evidence: &MissingEvidence,
         salt: &Salt,
         time: i64,
     ) {
-        for &id in self.evidence.get_convictions().keys().filter(|&&id| self.evidence.is_recently_accused(id, time)) {
+        let (recent, mut old): (Vec<_>, Vec<_>) =
+            self.evidence.get_convictions().keys().partition(|&&id| self.evidence.is_recently_accused(id, time));
+        old.retain(|id| matches!(*self.evidence.get_convictions()[id], Evidence::Accusation(_)));
+        salt.rotate_items(&mut old);
+        for (logs, share) in [(recent, policy.accused_prefixes), (old, policy.old_accused_prefixes)] {
+            sender.limit_bytes(sender.allot_bytes(share), |sender| {
+                self.send_prefixes(sender, &logs, phone, evidence, salt)
+            });
+        }
+    }
+
+    fn send_prefixes(
+        &self,
+        sender: &mut Sender,
+        logs: &[ChargerId],
+        phone: &mut Summary,
+        evidence: &MissingEvidence,
+        salt: &Salt,
+    ) {
+        for &id in logs {
             let (Some(accused_length), Some(position)) =
                 (self.evidence.find_accused_length(id, self.replica), phone.logs.get_mut(id.to_index()))
             else {

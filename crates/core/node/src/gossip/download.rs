@@ -79,9 +79,7 @@ impl GossipView<'_> {
             let budget_bytes = LIMITS.key_pages.scale_bytes(window_bytes);
             self.gossip.key_pages.send_pages(&mut sender, order, budget_bytes, |id, it| phone.requests_key(id, it));
         }
-        sender.limit_bytes(sender.allot_bytes(policy.accused_prefixes), |sender| {
-            self.send_accused_prefixes(sender, phone, &evidence, salt, time)
-        });
+        self.send_accused_prefixes(&mut sender, (phone, &policy), &evidence, salt, time);
         let mut records = PhoneRecords { known: phone.records.clone(), needed: phone.needed_records.clone() };
         let (urgent, budget_bytes) = (self.replica.list_urgent_records(), sender.allot_bytes(policy.urgent_records));
         sender.send_records(urgent, |number| self.replica.borrow_record(number), &mut records.known, budget_bytes);

@@ -52,13 +52,11 @@ impl<'a> ScopeSelector<'a> {
     }
 
     /// Returns the logs that are listed even if their tips are equal, because the ends read more than their tips.
-    fn list_required_logs(&self, summary: &Summary, time: i64) -> Vec<ChargerId> {
-        let evidence = self.view.evidence;
-        let accused = evidence.get_convictions().iter().filter(|&(&log, proof)| {
-            AccusationClass::from_evidence(proof) == Some(AccusationClass::Entry)
-                && evidence.is_recently_accused(log, time)
-        });
+    fn list_required_logs(&self, summary: &Summary) -> Vec<ChargerId> {
+        let convictions = self.view.evidence.get_convictions().iter();
+        let accused = convictions.filter(|(_, it)| AccusationClass::from_evidence(it) == Some(AccusationClass::Entry));
         let mut logs = Vec::from_iter(self.view.replica.get_own_log().into_iter().chain(accused.map(|(&log, _)| log)));
+        logs.extend(&summary.accused_logs);
         logs.extend(self.report.requested_logs.list_logs().iter().filter(|log| log.to_index() < summary.logs.len()));
         logs
     }
@@ -191,13 +189,12 @@ impl<'a> ScopeSelector<'a> {
         summary: &mut Summary,
         near_valleys: &[ValleyIndex],
         window_bytes: usize,
-        time: i64,
     ) -> (SummaryScope, Vec<CheckpointPosition>) {
         let (valleys, log_count) = (self.view.replica.get_directory().get_valleys(), summary.logs.len());
         let list_logs = |&valley: &ValleyIndex| valleys.get_valley(valley).logs.iter().copied();
         // Another contact may have brought an enrolment since the summary.
         let is_summarized = |log: &ChargerId| log.to_index() < log_count;
-        let (mut logs, describe_log) = (self.list_required_logs(summary, time), self.view.prepare_positions(self.salt));
+        let (mut logs, describe_log) = (self.list_required_logs(summary), self.view.prepare_positions(self.salt));
         let urgent_logs = logs.iter().chain(&summary.priority_logs).copied().collect();
         let (listed, skipped) = self.select_log_valleys(urgent_logs, near_valleys, window_bytes);
         logs.extend(listed.iter().flat_map(list_logs).chain(self.list_unauthorized_logs(summary, &describe_log)));

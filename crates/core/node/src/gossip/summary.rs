@@ -108,6 +108,7 @@ impl GossipView<'_> {
                 .take(MAX_REQUESTED_HEAD_COUNT)
                 .collect(),
             convicted: self.evidence.get_convictions().keys().copied().collect(),
+            accused_logs: self.evidence.pending_accusations.list_awaited_logs(self.replica, salt),
             lag_entry_count,
             // A low-traffic charger learns of its lag only from the upload that this summary requests.
             priority_logs: match is_low_traffic {

@@ -13,6 +13,8 @@ use crate::evidence::EvidenceChecker;
 use crate::gossip::{MissingEvidence, RequestedRecords, ScopeSelector};
 
 const MAX_ACCUSATION_COUNT: usize = 64;
+/// The replays for pending accusations, per contact. A busy node has one, because its next visitor is near.
+const LOW_TRAFFIC_REPLAY_COUNT: u32 = 16;
 
 /// What the owner of the node has to handle.
 pub enum Event {
@@ -198,14 +200,14 @@ impl Contact {
         Ok(())
     }
 
-    fn answer_report(&mut self, node: &Node, report: &DigestReport, time: i64) -> Result<(), ContactError> {
+    fn answer_report(&mut self, node: &Node, report: &DigestReport) -> Result<(), ContactError> {
         let Phase::Digests(summary, digests) = &mut self.phase else {
             unreachable!("the caller has matched the phase")
         };
         let (mut summary, window_bytes) = (std::mem::take(summary), self.link.get_window_bytes());
         let selector = ScopeSelector::new(node.get_gossip_view(), digests, report, &self.salt);
         let (scope, assumed_checkpoints) =
-            selector.narrow_summary(&mut summary, node.list_valleys_by_distance(), window_bytes, time);
+            selector.narrow_summary(&mut summary, node.list_valleys_by_distance(), window_bytes);
         self.assumed_checkpoints = assumed_checkpoints;
         self.link.send(&Message::SummaryScope(scope.into()))?;
         self.send_summary(summary)
@@ -287,7 +289,7 @@ impl Contact {
                     self.send_summary(summary)?;
                 }
             }
-            (Phase::Digests(..), Message::DigestReport(report)) => self.answer_report(node, &report, time)?,
+            (Phase::Digests(..), Message::DigestReport(report)) => self.answer_report(node, &report)?,
             (Phase::Upload(_), Message::Evidence(accused, evidence)) => match &*evidence {
                 Evidence::Proof(proof) => tolerate_unknown_charger(node.receive_proof(accused, proof))?,
                 Evidence::Accusation(accusation) if self.accusations.len() < MAX_ACCUSATION_COUNT => {
@@ -364,15 +366,24 @@ impl Contact {
 }
 
 impl Node {
-    /// Returns whether one of them convicted a charger.
+    /// Checks `accusations`, and then the pending ones. Each kind has its own replays, so that false ones of neither
+    /// starve the other. Returns whether there is a result to commit.
     fn check_accusations(&mut self, accusations: &[Accusation]) -> bool {
         let (conviction_count, mut replay_count) = (self.evidence.get_convictions().len(), 1);
-        for accusation in accusations {
-            // The phone could not check it, so a false one is the fault of the charger that gave it to the phone.
-            if let Err(error) = self.receive_accusation(accusation, &mut replay_count) {
-                tracing::debug!(%error, "ignoring an accusation");
-            }
+        accusations.iter().for_each(|accusation| self.check_accusation(accusation, &mut replay_count));
+        replay_count = if self.gossip.is_low_traffic() { LOW_TRAFFIC_REPLAY_COUNT } else { 1 };
+        while replay_count > 0
+            && let Some(accusation) = self.evidence.pending_accusations.take_checkable(&self.replica)
+        {
+            self.check_accusation(&accusation, &mut replay_count);
         }
-        self.evidence.get_convictions().len() > conviction_count
+        self.evidence.get_convictions().len() > conviction_count || self.evidence.pending_accusations.is_unsaved()
+    }
+
+    fn check_accusation(&mut self, accusation: &Accusation, replay_count: &mut u32) {
+        // The phone could not check it, so a false one is the fault of the charger that gave it to the phone.
+        if let Err(error) = self.receive_accusation(accusation, replay_count) {
+            tracing::debug!(%error, "ignoring an accusation");
+        }
     }
 }

@@ -74,7 +74,7 @@ impl Node {
 
     /// Returns whether the held entries contradict `terms`, be they checked or not.
     pub fn is_receipt_false(&self, terms: &ReceiptTerms) -> bool {
-        EvidenceChecker::new(&self.replica).is_receipt_false(terms)
+        EvidenceChecker::new(&self.replica).is_receipt_false(terms, &mut 1)
     }
 
     /// Returns whether the claims of `pair` conflict, or `None` if this node lacks the entries between them.
@@ -221,11 +221,11 @@ impl Node {
     /// Convicts the signer of a receipt that names another branch, misstates its entry, or conflicts with another
     /// receipt.
     pub fn receive_receipt(&mut self, receipt: &Receipt) -> Result<(), VerifyError> {
-        self.evidence.receive_receipt(receipt, &mut self.replica, &mut self.store)
+        self.evidence.receive_receipt(receipt, &mut 0, &mut self.replica, &mut self.store)
     }
 
-    /// Convicts the accused if the replica confirms `accusation`. If it lacks the entries to tell, nothing happens:
-    /// phones offer an accusation until the summary lists the conviction.
+    /// Convicts the accused if the replica confirms `accusation`. If it lacks the entries or the replays to tell, it
+    /// keeps the accusation, and a later contact checks it again.
     ///
     /// Checking an entry that has already been applied replays its whole log, so it happens only while `replay_count`
     /// is positive, and lowers it.

@@ -33,7 +33,10 @@ pub fn check_certified_heads(run: &Run, findings: &mut Findings) {
         let length = end.certified_length.max(end.final_length);
         findings.require_after_drain(drain.find_head_reason(end.observer), due.sequence < length, || {
             let (entry, observer) = (run.describe_entry(due.charger, due.sequence), run.get_charger_id(end.observer));
-            format!("{entry} was final by time={}, but observer_id={observer} ends with certified_length={length}", due.time)
+            format!(
+                "{entry} was final by time={}, but observer_id={observer} ends with certified_length={length}",
+                due.time
+            )
         });
     }
 }

@@ -95,7 +95,8 @@ fn check_replicas(run: &Run, drain: &Drain, findings: &mut Findings) {
         });
         let reason = drain.find_entry_reason(replica.charger);
         // A charger that lacks entries is no reference for others.
-        let is_complete = replica.final_entry_count == expected_count && replica.honest_digest == reference.honest_digest;
+        let is_complete =
+            replica.final_entry_count == expected_count && replica.honest_digest == reference.honest_digest;
         let peer = if is_complete { *replicas_by_lengths.entry(lengths).or_insert(replica) } else { replica };
         let describe_mismatch = |other, column| {
             Some(format!("charger_id={id} and charger_id={} differ in {column}", run.get_charger_id(other)))

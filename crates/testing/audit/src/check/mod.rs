@@ -202,10 +202,12 @@ impl fmt::Display for Verdicts {
         if self.passed {
             return write!(formatter, "No check failed.");
         }
-        let lists = [("Failed", Status::Failed), ("Inconclusive", Status::Inconclusive)].into_iter().filter_map(|(label, status)| {
-            let names = self.list_checks(status);
-            (!names.is_empty()).then(|| format!("{label} checks: {}.", names.join(", ")))
-        });
+        let lists = [("Failed", Status::Failed), ("Inconclusive", Status::Inconclusive)].into_iter().filter_map(
+            |(label, status)| {
+                let names = self.list_checks(status);
+                (!names.is_empty()).then(|| format!("{label} checks: {}.", names.join(", ")))
+            },
+        );
         write!(formatter, "{}", Vec::from_iter(lists).join(" "))
     }
 }

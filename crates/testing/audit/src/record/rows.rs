@@ -7,8 +7,8 @@ use cowbridge_scenario::{Identifiers, Scenario, parse_seconds};
 use cowbridge_tables::{Cell, OrEmpty, Row, TableError, TableWriter};
 
 use super::{
-    AbandonedLog, Allowance, Balance, ChargerCost, Conviction, Difference, Finality, Grant, GrantKind, Hash,
-    LateLength, LedgerRow, LogEnd, Outcome, PlugIn, Progress, Receipt, Replica, Update, UpdateKind,
+    AbandonedLog, Allowance, Balance, ChargerCost, Conviction, Difference, Finality, Grant, GrantKind, LateLength,
+    LedgerRow, LogEnd, Outcome, PlugIn, Progress, Receipt, Replica, Update, UpdateKind,
 };
 
 /// Keeps sums over any file that fits in memory within `i64`.

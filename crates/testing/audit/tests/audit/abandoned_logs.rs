@@ -80,7 +80,14 @@ fn shorter_final_prefix_of_an_abandoned_log_must_match_the_ledger() {
         let (observer, charger, final_hash) = (ChargerId(2), ChargerId(0), Some([hash_byte; 32]));
         record.abandoned_logs.push(AbandonedLog { charger, final_length: 3, length: 3, successor_log: Some(5) });
         record.replicas.iter_mut().for_each(|replica| replica.final_entry_count = 1);
-        record.differences.push(Difference { observer, charger, final_length: 2, held_length: 3, final_hash, final_hash_prefix: None });
+        record.differences.push(Difference {
+            observer,
+            charger,
+            final_length: 2,
+            held_length: 3,
+            final_hash,
+            final_hash_prefix: None,
+        });
     };
     let (scenario, mut record) = build_run();
     shorten_prefix(&mut record, 2);

@@ -5,9 +5,9 @@ use std::sync::LazyLock;
 use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, ScriptedPhone, derive_key, run_contact};
 use cowbridge_ledger::Citations;
 use cowbridge_node::Node;
-use cowbridge_phone::PlugIn;
-use cowbridge_protocol::{Accusation, ChargerId, DriverId, Operation, Receipt, ReceiptTerms, SegmentWriter};
-use cowbridge_sync::{ContactError, DEFAULT_WINDOW_BYTES, MAX_RECEIPT_QUERY_COUNT, Message};
+use cowbridge_phone::{CacheLimits, PlugIn};
+use cowbridge_protocol::{Accusation, ChargerId, DriverId, Evidence, Operation, Receipt, ReceiptTerms, SegmentWriter};
+use cowbridge_sync::{ContactError, DEFAULT_WINDOW_BYTES, MAX_RECEIPT_QUERY_COUNT, Message, Summary};
 
 /// Chargers 4 and 5 are outside the backbone.
 static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::new(6));
@@ -147,11 +147,70 @@ fn carry_updates(cooperative: &mut Cooperative, [source, destination]: [usize; 2
 }
 
 #[test]
-fn prefix_travels_with_an_accusation_for_thirty_days() {
+fn prefix_travels_with_an_accusation_and_after_thirty_days_in_parts() {
     let mut cooperative = create_accused_log(DriverId(1));
     assert_eq!(carry_updates(&mut cooperative, [0, 1]), (640, true));
     cooperative.time += 30 * 86_400;
     assert_eq!(carry_updates(&mut cooperative, [0, 2]), (ORDINARY_SHARE_LENGTH, false));
+    // It has a sixteenth of each download.
+    cooperative.replace_courier();
+    cooperative.courier.set_cache_limits(CacheLimits::from_window(SHORT_WINDOW_BYTES));
+    (0..8).for_each(|_| run_short_contact(&mut cooperative, 0));
+    run_short_contact(&mut cooperative, 4);
+    assert!(cooperative.machines[4].get_node().get_evidence().contains_key(&ACCUSED));
+}
+
+#[test]
+fn full_cache_keeps_the_prefix_of_an_old_accusation() {
+    let mut cooperative = create_accused_log(DriverId(1));
+    cooperative.run_relay_contact(ChargerId(0));
+    cooperative.time += 40 * 86_400;
+    cooperative.courier.set_cache_limits(CacheLimits { segment_bytes: 70_000, ..CacheLimits::default() });
+    let mut other = Branch::new(&FOUNDING, ChargerId(2));
+    for _ in 0..16 {
+        other.append_filler(256, 0);
+        other.append_bytes(&[0xff; 4_000], &[]);
+        deliver_log(&mut cooperative, &other);
+        (0..2).for_each(|_| run_short_contact(&mut cooperative, 0));
+    }
+    run_short_contact(&mut cooperative, 4);
+    assert!(cooperative.machines[4].get_node().get_evidence().contains_key(&ACCUSED));
+}
+
+/// Shows `charger` the `accusations` in one contact, without entries.
+fn upload_accusations(cooperative: &mut Cooperative, charger: usize, accusations: &[Accusation]) {
+    let charger = &mut cooperative.machines[charger].charger;
+    let mut phone = ScriptedPhone::connect(&FOUNDING, charger, DEFAULT_WINDOW_BYTES, cooperative.time).unwrap();
+    phone.exchange(charger, &[Message::Begin { accused: Vec::new(), receipts: Vec::new() }]).unwrap();
+    let evidence = accusations.iter().map(|it| Message::Evidence(ACCUSED, Evidence::Accusation(it.clone()).into()));
+    let upload = Vec::from_iter(evidence.chain([Message::Summary(Summary::default().encode(None))]));
+    phone.exchange(charger, &upload).unwrap();
+    phone.disconnect(charger);
+}
+
+#[test]
+fn accusation_outlasts_restarts_and_moves_its_log_ahead_in_the_uploads_of_other_phones() {
+    for (signer, expected) in [(1, true), (0, false)] {
+        let mut cooperative = Cooperative::new(&FOUNDING);
+        let mut branch = Branch::new(&FOUNDING, ACCUSED);
+        branch.append_filler(1_279, 0);
+        let mut courier_branch = Branch::new(&FOUNDING, ACCUSED);
+        courier_branch.append_filler(1_279, 0);
+        branch.append_payment(DriverId(0), 1_000, DriverId(signer));
+        upload_accusations(&mut cooperative, 4, &[accuse_last_entry(&branch)]);
+        cooperative.machines[4].restart(0);
+        // The courier never learns of the accused entry.
+        deliver_log(&mut cooperative, &courier_branch);
+        for log in [1, 2, 5].map(ChargerId) {
+            deliver_log(&mut cooperative, &build_sales(log, 1_200, DriverId(0)));
+        }
+        cooperative.run_relay_contact(ChargerId(0));
+        let plug_in = PlugIn { window_bytes: 40_000, ..cooperative.plan_plug_in(0) };
+        run_contact(&mut cooperative.courier, &mut cooperative.machines[4].charger, plug_in, usize::MAX);
+        let node = cooperative.machines[4].get_node();
+        assert_eq!(node.get_replica().get_held_length(ACCUSED), 1_280, "signer={signer}");
+        assert_eq!(node.get_evidence().contains_key(&ACCUSED), expected, "signer={signer}");
+    }
 }
 
 /// Charger 0 holds a flood after the accused entry, and cannot tell from its own check where the valid entries end.

@@ -6,7 +6,7 @@ use cowbridge_fba::{EchoRule, QuorumSet};
 use cowbridge_harness::{Branch, Cooperative, Founding, ScriptedPhone, open_empty_office, run_contact};
 use cowbridge_node::{Replica, ValleyState};
 use cowbridge_phone::PlugIn;
-use cowbridge_protocol::{ChargerId, DriverId, SegmentWriter};
+use cowbridge_protocol::{Accusation, ChargerId, DriverId, SegmentWriter};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message};
 
 /// Valley 0 validates all four. Phones do not know the founding sets.
@@ -136,7 +136,8 @@ fn overloaded_charger_follows_fewer_valleys_and_ends_with_every_entry_within_twi
 /// Each day adds `daily_length` entries to 24 logs, and brings `QUIET` a burst of `visit_count` short windows.
 fn check_overload(daily_length: u32, visit_count: u32, window_bytes: u32, restarts: bool) {
     let (mut cooperative, mut branches) = create_cooperative(8);
-    let list_certified_lengths = |cooperative: &Cooperative| LOGS.map(|it| get_replica(cooperative).get_certified_length(it));
+    let list_certified_lengths =
+        |cooperative: &Cooperative| LOGS.map(|it| get_replica(cooperative).get_certified_length(it));
     for day in 1..=8 {
         cooperative.time += DAY_S;
         extend_logs(&mut cooperative, &mut branches, day * daily_length);
@@ -171,6 +172,23 @@ fn charger_that_restarts_before_each_visit_notices_its_growing_backlog() {
 #[test]
 fn charger_whose_visits_come_in_bursts_notices_its_growing_backlog() {
     check_overload(1_024, 20, 5_000, false);
+}
+
+#[test]
+fn accusations_that_each_cost_a_replay_convict_at_the_next_visit() {
+    let (mut cooperative, mut branches) = create_cooperative(1);
+    let node = cooperative.machines[QUIET].charger.get_node_mut();
+    (0..3).for_each(|valley| node.force_valley_state(&format!("valley-{valley}"), Some(ValleyState::Certified)));
+    for branch in &mut branches[..2] {
+        branch.append_filler(2_100, 0);
+        branch.append_payment(DriverId(0), 1_000, DriverId(1));
+        node.receive_segments(&branch.encode()).unwrap();
+        let segment = SegmentWriter::encode_all([branch.get_tip_at(branch.get_length())]);
+        node.receive_accusation(&Accusation::InvalidEntry { sequence: 2_100, segment }, &mut 0).unwrap();
+    }
+    assert!(node.get_evidence().is_empty());
+    visit_quiet_charger(&mut cooperative, DEFAULT_WINDOW_BYTES);
+    assert_eq!(Vec::from_iter(cooperative.machines[QUIET].get_node().get_evidence().keys().copied()), LOGS[..2]);
 }
 
 #[test]

@@ -135,9 +135,8 @@ fn required_charger_replaces_a_silent_validator_within_the_drain() {
     check_seeds(&[92_058], |seed| draw_distant_replay(seed, true));
 }
 
-/// An open bug. The charger holds the valley of a forged debit as certified until the end.
+/// The charger holds the valley of a false receipt as certified until the end.
 #[test]
-#[should_panic(expected = "observer_id=C01 never received the proof against charger_id=C03")]
 fn invalid_entry_of_a_distant_valley_convicts_everywhere() {
     check_seeds(&[92_149], |seed| draw_distant_replay(seed, true));
 }

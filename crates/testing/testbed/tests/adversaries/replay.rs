@@ -195,8 +195,7 @@ impl Replay {
                 || is_intertwined && SAFETY_CHECKS.contains(name)
         };
         let verdicts = check_record(&self.scenario, &record);
-        let failures =
-            verdicts.checks.iter().filter(|check| check.status.prevents_pass() && is_promised(&check.name));
+        let failures = verdicts.checks.iter().filter(|check| check.status.prevents_pass() && is_promised(&check.name));
         let mut failures = BTreeMap::from_iter(failures.map(|check| {
             let description = check.findings.examples.first().or(check.findings.inconclusive_reasons.first());
             (check.name, description.unwrap().clone())

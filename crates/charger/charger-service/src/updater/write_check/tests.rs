@@ -141,6 +141,7 @@ fn refuses_a_later_version_or_another_layout_of_any_file() {
         "awaited-votes",
         "overdue-checkpoint",
         "window-load",
+        "pending-accusations",
         "accusation-times",
         "stop-requests",
         "void-requests",
