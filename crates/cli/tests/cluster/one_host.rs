@@ -62,8 +62,12 @@ fn leaves_no_gap_in_a_tampered_log_in_which_the_first_charger_is_behind() {
         |fixture, command| _ = fixture.run_failing_command(command),
     );
     let report = fixture.read_json("cluster/report.json");
-    let checks = report["verdicts"]["checks"].as_array().unwrap().iter().filter(|check| check["status"] == "failed");
-    assert_eq!(Vec::from_iter(checks.map(|check| &check["name"])), ["receipts_durable", "equal_ledgers"]);
+    let list_checks = |status: &str| {
+        let checks = report["verdicts"]["checks"].as_array().unwrap().iter().filter(|check| check["status"] == status);
+        Vec::from_iter(checks.map(|check| &check["name"]))
+    };
+    assert_eq!(list_checks("failed"), ["receipts_durable"]);
+    assert_eq!(list_checks("inconclusive"), ["equal_ledgers", "certified_heads_everywhere"]);
 }
 
 /// The first charger has no contacts from the time that `get_isolation_time` returns.

@@ -42,7 +42,7 @@ fn credit_is_conserved_if_the_office_ends_behind_the_first_charger() {
     scenario.write(&fixture.get_path("scenario")).unwrap();
     let failed_checks = list_failed_checks(&fixture);
     assert!(fixture.get_path("run/office_ledger.csv").exists());
-    assert_eq!(failed_checks, [&[][..], &["equal_ledgers", "certified_heads_everywhere"]]);
+    assert_eq!(failed_checks, [&[][..], &["equal_ledgers"]]);
 }
 
 #[test]

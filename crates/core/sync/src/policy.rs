@@ -29,6 +29,10 @@ impl Share {
 pub struct Limits {
     /// Larger evidence waits for bytes that nothing else needs.
     pub evidence: Share,
+    /// A low-traffic or overloaded charger may never have such bytes. It gets further proofs, and then further
+    /// accusations, each with a share of the bytes that are left.
+    pub large_proofs: Share,
+    pub large_accusations: Share,
     /// Statements that the charger of the contact does not request itself, which anyone can claim that another does,
     /// and those that are much larger than the others.
     pub unusual_statements: Share,
@@ -57,6 +61,8 @@ pub struct Limits {
 
 pub const LIMITS: Limits = Limits {
     evidence: Share::new(1, 8),
+    large_proofs: Share::new(7, 8),
+    large_accusations: Share::HALF,
     unusual_statements: Share::new(1, 64),
     urgent_records: Share::new(1, 8),
     key_pages: Share::new(1, 3),

@@ -1,11 +1,13 @@
 //! The phone's turn: what it gives a charger, and what it asks for.
 
+use std::sync::Arc;
+
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Directory, Evidence, RecordNumber, Valleys};
 use cowbridge_sync::policy::{LIMITS, SIZES, Share, UploadPolicy};
 use cowbridge_sync::{
-    CertifiedValleys, ContactError, EntryRequest, Link, LogPosition, MAX_REQUESTED_HEAD_COUNT, Message, Piece,
-    RecordRequest, RecordSet, RequestedHead, Salt, Sender, StatementPosition, StatementQueue, Summary,
-    limit_record_runs, trace_branch,
+    CertifiedValleys, ContactError, EntryRequest, Link, LogPosition, MAX_ACCUSATION_BYTES_PER_CONTACT,
+    MAX_REQUESTED_HEAD_COUNT, Message, Piece, RecordRequest, RecordSet, RequestedHead, Salt, Sender, StatementPosition,
+    StatementQueue, Summary, limit_record_runs, trace_branch,
 };
 
 use crate::history::request_public_records;
@@ -42,6 +44,16 @@ fn limit_entry_requests(requests: Vec<EntryRequest>, window_bytes: usize) -> imp
         total_bytes = (request.entry_count as usize).saturating_mul(MIN_ENTRY_BYTES).saturating_add(total_bytes + 128);
         fits
     })
+}
+
+/// Sends what has exceeded the usual share of evidence, and removes it from `evidence`. Accusations may be false, so they
+/// get no more than one charger can hand out.
+fn send_large_evidence(sender: &mut Sender, evidence: &mut Vec<(ChargerId, Arc<Evidence>)>) {
+    let mut accusations = Vec::from_iter(evidence.extract_if(.., |(_, it)| matches!(**it, Evidence::Accusation(_))));
+    sender.send_evidence(evidence, sender.allot_bytes(LIMITS.large_proofs));
+    let budget_bytes = sender.allot_bytes(LIMITS.large_accusations).min(MAX_ACCUSATION_BYTES_PER_CONTACT);
+    sender.send_evidence(&mut accusations, budget_bytes);
+    evidence.append(&mut accusations);
 }
 
 impl Relay {
@@ -84,6 +96,9 @@ impl Relay {
         let accused =
             Vec::from_iter(accusations.map(|&(accused, _)| accused).chain(summary.accused_logs.iter().copied()));
         sender.send_evidence(&mut evidence, LIMITS.evidence.scale_bytes(window_bytes));
+        if summary.is_low_traffic || summary.is_overloaded {
+            send_large_evidence(&mut sender, &mut evidence);
+        }
         opening_messages.iter().for_each(|message| _ = sender.send_message(message));
         self.commitments.upload_commitments(&mut sender, summary, salt, time);
         self.exchange_keys(&mut sender, directory, recipient, is_bandwidth_limited);

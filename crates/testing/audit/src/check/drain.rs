@@ -1,5 +1,7 @@
 //! Whether the drain has lasted long enough to require equality of a charger. If not, a difference there is inconclusive.
 
+use std::collections::BTreeMap;
+
 use cowbridge_ids::ChargerId;
 use cowbridge_scenario::DAY_S;
 
@@ -54,9 +56,23 @@ impl Drain {
             let is_unvisited = drain_times[charger].is_none_or(|[_, last]| last < due_time);
             is_unvisited.then(|| format!("has no visit from time={due_time} on"))
         };
+        let describe = |find_reason: &dyn Fn(ChargerId) -> Option<String>, charger| {
+            find_reason(charger).map(|reason| name_charger(charger, reason))
+        };
+        // A charger that is catching up writes entries late. Per observer: whether it differs only in such logs.
+        let mut writer_reasons = BTreeMap::new();
+        for row in run.record.differences.iter().filter(|row| !run.is_tampered[row.charger]) {
+            let reason = writer_reasons.entry(row.observer).or_insert(Some(String::new()));
+            if reason.is_some() {
+                *reason = describe(&find_entry_reason, row.charger).filter(|_| run.is_survivor[row.charger]);
+            }
+        }
         let list_reasons = |find_reason: &dyn Fn(ChargerId) -> Option<String>| {
-            let describe = |charger| find_reason(charger).map(|reason| name_charger(charger, reason));
-            ChargerId::range(0..run.logs.len() as u32).map(|it| describe(it).or(ledger_reason.clone())).collect()
+            let find_any_reason = |charger| {
+                let writer_reason = || writer_reasons.get(&charger).cloned().flatten();
+                describe(find_reason, charger).or_else(|| ledger_reason.clone()).or_else(writer_reason)
+            };
+            ChargerId::range(0..run.logs.len() as u32).map(find_any_reason).collect()
         };
         Self { entry_reasons: list_reasons(&find_entry_reason), head_reasons: list_reasons(&find_head_reason) }
     }

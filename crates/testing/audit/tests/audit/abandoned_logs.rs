@@ -98,7 +98,9 @@ fn shorter_final_prefix_of_an_abandoned_log_must_match_the_ledger() {
 
 #[test]
 fn booked_sale_is_due_everywhere_if_it_was_final_a_week_before_the_first_destruction() {
-    for (age_s, expected_checks) in [(7 * 24 * HOUR_S - 1, &[][..]), (7 * 24 * HOUR_S, &["equal_ledgers"])] {
+    for (age_s, expected_checks) in
+        [(7 * 24 * HOUR_S - 1, &[][..]), (7 * 24 * HOUR_S, &["equal_ledgers", "certified_heads_everywhere"])]
+    {
         let (mut scenario, mut record) = build_run();
         book_sale(&mut record);
         let time = 22 * HOUR_S;

@@ -59,6 +59,25 @@ fn charger_that_lacks_entries_after_a_short_drain_is_inconclusive_and_named() {
 }
 
 #[test]
+fn difference_only_in_the_log_of_a_charger_that_is_catching_up_is_inconclusive() {
+    for (log, expected) in [(OBSERVER, Status::Inconclusive), (ChargerId(0), Status::Failed)] {
+        let (scenario, mut record) = build_run();
+        add_progress(&mut record, [1, 2]);
+        let observer = ChargerId(1);
+        record.replicas[observer].final_entry_count += 1;
+        record.differences.push(Difference {
+            observer,
+            charger: log,
+            final_length: 9,
+            held_length: 9,
+            final_hash: None,
+            final_hash_prefix: None,
+        });
+        assert_eq!(check_record(&scenario, &record).list_checks(expected), ["equal_ledgers"], "log={log}");
+    }
+}
+
+#[test]
 fn final_prefix_must_be_the_ledgers_after_any_drain() {
     for (hash_byte, expected) in [(2, &[][..]), (3, &["equal_ledgers"])] {
         let (scenario, mut record) = build_run();

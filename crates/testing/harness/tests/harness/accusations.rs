@@ -169,7 +169,6 @@ fn full_cache_keeps_the_prefix_of_an_old_accusation() {
     let mut other = Branch::new(&FOUNDING, ChargerId(2));
     for _ in 0..16 {
         other.append_filler(256, 0);
-        other.append_bytes(&[0xff; 4_000], &[]);
         deliver_log(&mut cooperative, &other);
         (0..2).for_each(|_| run_short_contact(&mut cooperative, 0));
     }
@@ -194,20 +193,21 @@ fn accusation_outlasts_restarts_and_moves_its_log_ahead_in_the_uploads_of_other_
         let mut cooperative = Cooperative::new(&FOUNDING);
         let mut branch = Branch::new(&FOUNDING, ACCUSED);
         branch.append_filler(1_279, 0);
-        let mut courier_branch = Branch::new(&FOUNDING, ACCUSED);
-        courier_branch.append_filler(1_279, 0);
+        // The courier never learns of the accused entry.
+        deliver_log(&mut cooperative, &branch);
         branch.append_payment(DriverId(0), 1_000, DriverId(signer));
         upload_accusations(&mut cooperative, 4, &[accuse_last_entry(&branch)]);
         cooperative.machines[4].restart(0);
-        // The courier never learns of the accused entry.
-        deliver_log(&mut cooperative, &courier_branch);
         for log in [1, 2, 5].map(ChargerId) {
-            deliver_log(&mut cooperative, &build_sales(log, 1_200, DriverId(0)));
+            let mut other = Branch::new(&FOUNDING, log);
+            other.append_filler(1_279, 0);
+            deliver_log(&mut cooperative, &other);
         }
         cooperative.run_relay_contact(ChargerId(0));
         let plug_in = PlugIn { window_bytes: 40_000, ..cooperative.plan_plug_in(0) };
         run_contact(&mut cooperative.courier, &mut cooperative.machines[4].charger, plug_in, usize::MAX);
         let node = cooperative.machines[4].get_node();
+        assert!(node.get_replica().get_held_length(ChargerId(5)) < 1_279, "the upload is short");
         assert_eq!(node.get_replica().get_held_length(ACCUSED), 1_280, "signer={signer}");
         assert_eq!(node.get_evidence().contains_key(&ACCUSED), expected, "signer={signer}");
     }

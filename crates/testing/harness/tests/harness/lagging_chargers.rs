@@ -171,7 +171,7 @@ fn charger_that_restarts_before_each_visit_notices_its_growing_backlog() {
 
 #[test]
 fn charger_whose_visits_come_in_bursts_notices_its_growing_backlog() {
-    check_overload(1_024, 20, 5_000, false);
+    check_overload(448, 20, 3_000, false);
 }
 
 #[test]
@@ -189,6 +189,21 @@ fn accusations_that_each_cost_a_replay_convict_at_the_next_visit() {
     assert!(node.get_evidence().is_empty());
     visit_quiet_charger(&mut cooperative, DEFAULT_WINDOW_BYTES);
     assert_eq!(Vec::from_iter(cooperative.machines[QUIET].get_node().get_evidence().keys().copied()), LOGS[..2]);
+}
+
+#[test]
+fn evidence_that_exceeds_its_share_precedes_the_entries() {
+    let (mut cooperative, valley_bytes) = create_backlog(3, 2_000, 2_000);
+    let mut branch = Branch::new(&FOUNDING, ChargerId(9));
+    branch.append_payment(DriverId(0), 1_000, DriverId(1));
+    (1..64).for_each(|_| branch.append_bytes(&[0; 255], &[0; 255]));
+    cooperative.machines[0].charger.get_node_mut().receive_segments(&branch.encode()).unwrap();
+    (0..2).for_each(|_| _ = cooperative.run_relay_contact(ChargerId(0)));
+    let node = cooperative.machines[QUIET].charger.get_node_mut();
+    node.force_valley_state("valley-1", Some(ValleyState::Followed));
+    assert!(3 * valley_bytes > 100_000, "valley_bytes={valley_bytes}");
+    visit_quiet_charger(&mut cooperative, 100_000);
+    assert!(cooperative.machines[QUIET].get_node().get_evidence().contains_key(&ChargerId(9)));
 }
 
 #[test]

@@ -46,15 +46,17 @@ fn large_accusation_is_sent_to_a_phone_once() {
 }
 
 #[test]
-fn prefix_of_an_old_accusation_is_not_relayed_again_after_a_restart() {
+fn prefix_of_an_old_accusation_has_only_a_small_share_after_a_restart() {
     let (mut cooperative, mut branch) = (Cooperative::new(&FOUNDING), Branch::new(&FOUNDING, ChargerId(4)));
     branch.append_filler(70, 0);
     branch.append_payment(DriverId(0), 1_000, DriverId(1));
     upload_message(&mut cooperative, Message::Segments(branch.encode()));
-    for (elapsed_days, expects_prefix) in [(1, true), (365, false)] {
+    for (elapsed_days, window_bytes, expects_prefix) in
+        [(1, 6_000, true), (365, 6_000, false), (365, DEFAULT_WINDOW_BYTES, true)]
+    {
         cooperative.machines[0].restart(0);
         let (charger, time) = (&mut cooperative.machines[0].charger, elapsed_days * 86_400);
-        let mut phone = ScriptedPhone::connect(&FOUNDING, charger, DEFAULT_WINDOW_BYTES, time).unwrap();
+        let mut phone = ScriptedPhone::connect(&FOUNDING, charger, window_bytes, time).unwrap();
         let mut answers =
             phone.exchange(charger, &[Message::Begin { accused: Vec::new(), receipts: Vec::new() }]).unwrap();
         let Some(Message::Summary(wire)) = answers.pop() else { panic!("{answers:?}") };
