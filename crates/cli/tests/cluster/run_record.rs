@@ -40,9 +40,10 @@ fn credit_is_conserved_if_the_office_ends_behind_the_first_charger() {
     }
     scenario.faults.push(Fault { time: time - 1, until: Some(time + DAY_S), target: 0, kind: FaultKind::Pause });
     scenario.write(&fixture.get_path("scenario")).unwrap();
-    let failed_checks = list_failed_checks(&fixture);
+    let [failed_checks, inconclusive_checks] = list_failed_checks(&fixture);
     assert!(fixture.get_path("run/office_ledger.csv").exists());
-    assert_eq!(failed_checks, [&[][..], &["equal_ledgers"]]);
+    assert_eq!(failed_checks, [""; 0]);
+    assert_eq!(inconclusive_checks[0], "equal_ledgers");
 }
 
 #[test]

@@ -55,6 +55,8 @@ pub struct Limits {
     /// All certificates that an overloaded charger lacks, and then their transfer lists, each of the bytes that are left.
     pub overloaded_certificates: Share,
     pub overloaded_transfer_lists: Share,
+    /// A low-traffic charger whose certificates are a window of entries behind is treated likewise, if they take no more.
+    pub outdated_certificates: Share,
     /// One log, until all others have had their turn.
     pub log: Share,
 }
@@ -74,6 +76,7 @@ pub const LIMITS: Limits = Limits {
     certificates: Share::new(1, 16),
     overloaded_certificates: Share::new(3, 4),
     overloaded_transfer_lists: Share::new(1, 3),
+    outdated_certificates: Share::new(1, 4),
     log: Share::new(1, 8),
 };
 

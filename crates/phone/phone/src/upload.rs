@@ -152,7 +152,8 @@ impl Relay {
         sender.limit_bytes(sender.allot_bytes(policy.accused_entries), |sender| {
             self.send_pieces(sender, accused_pieces, usize::MAX, summary, &mut lengths);
         });
-        if summary.is_overloaded {
+        // A charger with a visit a week learns its backlog only from these certificates.
+        if summary.is_overloaded || (summary.is_low_traffic && checkpoints.is_peer_outdated(window_bytes)) {
             let priority_valleys =
                 Vec::from_iter(summary.priority_logs.iter().filter_map(|&log| valleys.find_valley(log)));
             let holds_entries = |log, length| holds_hash(summary, &lengths, log, length);

@@ -393,7 +393,7 @@ fn list_differences(report: &ReplicaReport, reference: &[LogEnd]) -> Vec<audit::
         final_length: end.final_length.into(),
         held_length: u64::from(end.final_length) + u64::from(end.pending_count),
         final_hash: report.abandoned_hashes.get(&charger).copied().filter(|_| end.final_length <= other.final_length),
-        final_hash_prefix: end.final_hash_prefix.filter(|_| end.final_length > 0),
+        final_hash_prefix: end.final_hash_prefix.filter(|_| (1..=other.final_length).contains(&end.final_length)),
     };
     let (rows, max_count) = (differing.map(describe).enumerate(), MAX_DIFFERENCE_COUNT / ends.len().max(1));
     rows.filter(|(index, row)| *index < max_count || row.final_hash.is_some()).map(|(_, row)| row).collect()

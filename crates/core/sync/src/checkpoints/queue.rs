@@ -153,15 +153,16 @@ impl QueuedValley {
         }
     }
 
+    /// Returns `None` without an unsent certificate.
+    fn estimate_certificate_bytes(&self) -> Option<usize> {
+        let QueuedCheckpoint { certificate, .. } = self.checkpoints.first().filter(|unsent| unsent.is_whole)?;
+        let head_bytes = certificate.get_checkpoint().heads.len() * SIZES.certified_head_bytes;
+        Some(size_of_val(certificate.list_signatures()) + head_bytes)
+    }
+
     /// Returns `entry_bytes` divided by the size of the unsent certificate, or 0 without one.
     fn compute_size_ratio(&self, entry_bytes: u64) -> u64 {
-        self.checkpoints.first().filter(|unsent| unsent.is_whole).map_or(
-            0,
-            |QueuedCheckpoint { certificate, .. }| {
-                let head_bytes = certificate.get_checkpoint().heads.len() * SIZES.certified_head_bytes;
-                entry_bytes / (size_of_val(certificate.list_signatures()) + head_bytes).max(1) as u64
-            },
-        )
+        self.estimate_certificate_bytes().map_or(0, |byte_count| entry_bytes / byte_count.max(1) as u64)
     }
 
     fn compute_lead_ratio(&self) -> u64 {
@@ -218,6 +219,17 @@ impl CheckpointQueue {
             selected.iter_mut().for_each(|queued| queued.send_certificate(sender, &holds_entries));
             selected.iter_mut().for_each(|queued| queued.send_transfers(sender));
         });
+    }
+
+    /// Returns whether the unsent certificates show that the ledger has grown by more than `window_bytes` since the peer's,
+    /// and all fit into [`Limits::outdated_certificates`](crate::policy::Limits::outdated_certificates).
+    pub fn is_peer_outdated(&self, window_bytes: usize) -> bool {
+        // A first certificate says nothing about the growth.
+        let replacements = self.0.iter().filter(|queued| queued.has_peer_certificate);
+        let lead_count = replacements.map(|queued| queued.lead_entry_count).fold(0, u64::saturating_add);
+        let byte_count: usize = self.0.iter().filter_map(QueuedValley::estimate_certificate_bytes).sum();
+        lead_count > (window_bytes / SIZES.operations_bytes) as u64
+            && byte_count <= LIMITS.outdated_certificates.scale_bytes(window_bytes)
     }
 
     /// Sends an overloaded charger every certificate, and then the transfer lists. `priority_valleys` lead, then those

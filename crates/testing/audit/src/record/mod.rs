@@ -188,7 +188,7 @@ pub struct Difference {
     pub held_length: u64,
     /// The hash of the last final entry of an abandoned log, if `final_length` is at most the ledger's.
     pub final_hash: Option<Hash>,
-    /// The first bytes of the hash of the last final entry of any log.
+    /// The first bytes of the hash of the last final entry of any log, on the same condition.
     pub final_hash_prefix: Option<[u8; 3]>,
 }
 

@@ -38,7 +38,8 @@ fn charger_that_lacks_entries_fails_once_nothing_changes_whatever_the_counters()
 
 #[test]
 fn charger_that_lacks_entries_after_a_short_drain_is_inconclusive_and_named() {
-    let shortenings: [(&str, fn(&mut Scenario, &mut RunRecord)); 3] = [
+    type EditRun = fn(&mut Scenario, &mut RunRecord);
+    let shortenings: [(&str, EditRun); 3] = [
         ("charger_id=C2 was still catching up", |_, record| add_progress(record, [1, 2])),
         ("charger_id=C2 has window_bytes=15 in all", |scenario, _| {
             scenario.contacts.iter_mut().filter(|it| it.charger == OBSERVER).for_each(|it| it.window_bytes = 1);

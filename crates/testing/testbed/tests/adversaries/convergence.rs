@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use cowbridge_audit::{GrantKind, PAYMENT_OPERATION, check_record};
+use cowbridge_audit::{GrantKind, PAYMENT_OPERATION, Status, check_record};
 use cowbridge_node::Node;
 use cowbridge_protocol::{ChargerId, Operation};
 use cowbridge_scenario::{Contact, DAY_S, FaultKind};
@@ -19,7 +19,7 @@ use crate::replay::Replay;
 use crate::swarm::simulate_without_wall_times;
 use crate::traces::{BACKBONE, Trace};
 
-const CONVERGENCE_CHECK: &str = "equal_ledgers";
+const CONVERGENCE_CHECKS: [&str; 2] = ["equal_ledgers", "certified_heads_everywhere"];
 /// In the drain, updates pass between any two chargers within two days. After an entry is final at one honest charger,
 /// one such pass makes all others accept it, and a second makes it final.
 const PROPAGATION_TIMEOUT_S: i64 = 4 * DAY_S;
@@ -66,7 +66,7 @@ pub fn run_to_convergence(replay: &Replay) -> anyhow::Result<bool> {
     if failures.is_empty() {
         return Ok(false);
     }
-    ensure!(failures.keys().eq([&CONVERGENCE_CHECK]), "failed checks: {failures:?}");
+    ensure!(failures.keys().all(|name| CONVERGENCE_CHECKS.contains(name)), "failed checks: {failures:?}");
     let (scenario, history, end_time) = (&replay.scenario, history.lock(), replay.scenario.get_end_time());
     let follows_late_replacement = |&deposit_time: &i64| {
         let times = end_time - CONTINUATION_S..=deposit_time;
@@ -143,10 +143,15 @@ fn slowly_released_log_is_reported_and_fails_no_check() {
 
 #[test]
 fn check_requires_a_tampered_entry_from_the_first_half_of_the_drain() {
-    for (release_day, expected_failures) in [(2, &[CONVERGENCE_CHECK][..]), (8, &[])] {
+    for (release_day, expected_checks) in [(2, &CONVERGENCE_CHECKS[..]), (8, &[])] {
         let replay = build_late_release(release_day, true, false);
         let verdicts = check_record(&replay.scenario, &simulate_without_wall_times(&replay, 1));
-        assert_eq!(verdicts.list_failed_checks(), expected_failures, "{verdicts}");
+        // No phone visits the chargers that lack the entry.
+        assert_eq!(verdicts.list_checks(Status::Inconclusive), expected_checks, "{verdicts}");
+        assert!(
+            verdicts.list_failed_checks().is_empty() && verdicts.passed == expected_checks.is_empty(),
+            "{verdicts}"
+        );
     }
 }
 
