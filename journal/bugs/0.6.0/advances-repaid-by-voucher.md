@@ -8,8 +8,8 @@ thief's later advance at that charger, so the member paid two driver limits.
 
 **Cause.** `track_loan` followed advances, closes and transfers, and ignored every other posting through a wildcard.
 
-**Fix.** A voucher repays per key period, as a transfer does, and the match on postings is exhaustive. A late voucher counts
-like a grant when the office decides whether a late repayment may have repaid a thief's advance. The treasury's rules take
+**Fix.** A voucher repays per key period, as a transfer does, and the match on postings is exhaustive. A late voucher under a later key
+counts like a later grant when the office decides whether a late repayment may have repaid a thief's advance. The treasury's rules take
 top-ups, make-goods and vouchers from one view, `inflows`: the lots, the price of surplus credit, and the payer of a refund.
 So the refund of a voucher's credit no longer goes to an employer who paid for earlier credit.
 
@@ -22,5 +22,7 @@ release 0.5.0 has left with both errors in a closed period.
 
 **Cost.** 8 bytes per key period of a loan. In a restored ledger that lacks advances, a signed write-off can now fall by the
 member's vouchers until those entries return.
+
+**Failed.** Counting every late voucher there forgave an advance that the same key had repaid. The model of the books showed that.
 
 **Ruled out.** `find_pending_recall` counts a forgiveness grant as a top-up, and so do chargers: both must agree on it.

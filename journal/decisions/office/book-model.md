@@ -31,7 +31,7 @@ host's earnings.
 | [Surplus from totals](../../bugs/0.6.0/final-sale-after-make-good.md) | 4 |
 | A host who is renamed one charger at a time keeps their rate | 2 |
 
-On new seeds it found an error in the first fix of the vouchers' order.
+On new seeds it found an error in each of the first two fixes for vouchers.
 
 A leaver's debt does not cancel the unpaid refund of a payment. That open bug has an expected failure, and the generator pays
 all refunds before a closure.

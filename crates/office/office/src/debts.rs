@@ -177,17 +177,17 @@ fn sum_earlier_grants_wh(member: &Member, charger: ChargerId, record: RecordNumb
 }
 
 /// Returns whether a late repayment at `charger` may be credit that the member has bought after a thief's advance there
-/// under `key_record`. That needs a decision on the key, and a grant after its revocation or a late voucher.
+/// under `key_record`. That needs a decision on the key, and a grant after its revocation or a voucher under a later key.
 pub(crate) fn has_purchase_after_theft(
     member: &Member,
     charger: ChargerId,
     key_record: Option<RecordNumber>,
-    has_late_voucher: bool,
+    has_later_voucher: bool,
 ) -> bool {
     let total_wh = member.totals_wh.get(&charger).map_or(0, |&total_wh| i64::from(total_wh));
     let is_followed_by_grant = |(revocation, _)| sum_earlier_grants_wh(member, charger, revocation) < total_wh;
     member.find_decision(key_record).is_some()
-        && (has_late_voucher || member.list_revocations(key_record).next().is_some_and(is_followed_by_grant))
+        && (has_later_voucher || member.list_revocations(key_record).next().is_some_and(is_followed_by_grant))
 }
 
 #[derive(Clone, Copy)]

@@ -192,10 +192,14 @@ pub(crate) fn sum_late_debt_wh(office: &Office, driver: DriverId, charger: Charg
         true => (final_debt_wh - Debts::new(office).sum_forgiven_advances_wh(driver)).max(0),
         false => i64::MAX,
     };
-    let (mut own_sequences, has_late_voucher) = (Vec::new(), sum_late_redeemed_wh(office, driver, charger) > 0);
+    let has_later_voucher = |advance: &DebtChange| {
+        changes.clone().any(|change| change.payment_sequence.is_none() && change.key_record > advance.key_record)
+            && sum_late_redeemed_wh(office, driver, charger) > 0
+    };
+    let mut own_sequences = Vec::new();
     let apply_change = |debt_wh: i64, change: &DebtChange| {
         let mut change_wh = change.change_wh.max(-debt_wh);
-        if change_wh > 0 && !has_purchase_after_theft(member, charger, change.key_record, has_late_voucher) {
+        if change_wh > 0 && !has_purchase_after_theft(member, charger, change.key_record, has_later_voucher(change)) {
             own_sequences.push(change.sequence);
         }
         if change.payment_sequence.is_none() {
@@ -206,7 +210,7 @@ pub(crate) fn sum_late_debt_wh(office: &Office, driver: DriverId, charger: Charg
         }
         debt_wh + change_wh
     };
-    changes.fold(final_debt_wh, apply_change) - final_debt_wh
+    changes.clone().fold(final_debt_wh, apply_change) - final_debt_wh
 }
 
 /// Returns the payments of the driver's sessions at `charger` that have neither a final nor an accepted close.

@@ -92,16 +92,21 @@ fn thiefs_advances_that_the_member_repays_are_returned() {
     }
 }
 
-/// The member has had an advance under an earlier key. A retirement overtakes the thief's advance at C5 and its repayment.
+/// A retirement overtakes an advance at C5 and its repayment, which precedes or follows the replacement of the phone.
 #[test]
-fn late_credit_repays_no_late_advance_of_a_thief() {
+fn late_voucher_repays_the_same_advances_as_a_late_top_up() {
+    [false, true].into_iter().for_each(assert_late_repayments_are_equal);
+}
+
+fn assert_late_repayments_are_equal(is_repaid_first: bool) {
     let [control, energies_wh] = [Source::TopUp, Source::Voucher].map(|source| {
         let mut cooperative = create_cooperative(&[DRIVER_LIMIT_WH]);
         cooperative.call(SetAutomaticPlans { is_automatic: false });
         cooperative.charge_car(0, 5, DRIVER_LIMIT_WH);
+        is_repaid_first.then(|| add_credit(&mut cooperative, source, 5, 100_000));
         cooperative.spread_updates_among(0..5);
         replace_phone(&mut cooperative, 1);
-        add_credit(&mut cooperative, source, 5, 100_000);
+        (!is_repaid_first).then(|| add_credit(&mut cooperative, source, 5, 100_000));
         cooperative.plug_in(0, 5, 0);
         schedule_retirement(&cooperative, "C5", 0);
         cooperative.call(RunDuties);
@@ -113,7 +118,7 @@ fn late_credit_repays_no_late_advance_of_a_thief() {
         let statement = cooperative.get_statement(0, None);
         [statement.closing.credit_minor - statement.closing.debt_minor, statement.forgiven_wh]
     });
-    assert_eq!(energies_wh, control);
+    assert_eq!(energies_wh, control, "is_repaid_first={is_repaid_first}");
 }
 
 /// The voucher is issued first, at 0.40. The member buys 50 kWh at 0.50, and has one session of 50 kWh.

@@ -207,6 +207,11 @@ impl History {
         let (energy_wh, phone) = (self.choose_energy_wh(), self.wallets[wallet].phone);
         self.redeem_voucher_at(wallet, charger, 150_000);
         self.synchronize();
+        // A late deposit would repay a covered debt only once it arrives, and the model has no deposits.
+        let is_uncovered = |(driver, debt_wh): (DriverId, u32)| {
+            self.find_wallet(driver).is_some_and(|it| self.read_uncovered_wh(it, charger) == i64::from(debt_wh))
+        };
+        self.get_log_state(charger).get_advances().list_debts().all(is_uncovered).then_some(())?;
         if self.random.random_bool(0.4) {
             self.late_voucher_batch = Some(self.redeem_voucher_at(wallet, charger, energy_wh));
         }

@@ -28,7 +28,7 @@ impl History {
     }
 
     /// Returns what the phone owes `charger` beyond the grants that have reached it, under any of its keys.
-    fn read_uncovered_wh(&self, wallet: usize, charger: usize) -> i64 {
+    pub fn read_uncovered_wh(&self, wallet: usize, charger: usize) -> i64 {
         let (driver, state) =
             (self.cooperative.phones[self.wallets[wallet].phone].get_driver().unwrap(), self.get_log_state(charger));
         let replica = self.cooperative.chargers[charger].get_node().get_replica();
