@@ -10,6 +10,7 @@ Release 0.6.0 has one new ledger format and one new wire version. [The protocol]
 | Log state | One more variant of the stored and of the canonical declarations, only while the last block selects signing | The same |
 | Wire | `PricedPayment` | The same |
 | Wire | `ReceiptCommitments` | Conflicting receipts whose entries are withheld |
+| Wire | Extensions 4 and 5 of a summary, in every version: earlier releases skip them | Overloaded chargers; accusations that wait for entries |
 
 ## Rules for every addition
 
