@@ -20,7 +20,7 @@ Two sales of one minute could not have different hosts' rates, and a corrected n
 
 Whether `takes_earnings` is a renaming follows from the state after the import, so a split import ends like a whole one. An ambiguous one is refused until `is_renamed` decides it.
 
-**Repair.** The schedules of 0.5.0 are derived from its records, in their order and without the backdated ones. The open period is rated again. A difference in a closed period becomes a correction `HOST-RATE-N` for the host that was paid. If the payout was withheld, or the treasurer has corrected that charger since, `doubtful_host_rate` states the amount instead. Stores that the 0.5.0 executable left in each case above, upgraded before and after the close, ended with the due amounts and passed both audits. A closed statement without its VAT number stays as it is.
+**Repair.** See [the upgrade of hosts' rates](host-rate-upgrade.md), which replaced the first attempt. A closed statement without its VAT number stays as it is.
 
 **Tests.** `host_rate_histories.rs` compares random handovers, renamings and clock errors with a model of each sale. `host_identities.rs` has the single cases and the repairs.
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cowbridge_office::{Alarm, AlarmKind, AlarmMonitor, ValidatorSets, ValleyFinality, ValleyValidators};
-use cowbridge_treasury::{ClosedHostRates, MisdatedSales, Tenures, Treasury};
+use cowbridge_treasury::{MisdatedSales, RateCorrections, Tenures, Treasury};
 use serde::{Deserialize, Serialize};
 
 use crate::duties::DutyFailure;
@@ -72,7 +72,7 @@ fn list_payout_alarms(treasury: &Treasury) -> anyhow::Result<Vec<Alarm>> {
         );
         alarms.push(Alarm { kind: AlarmKind::DoubtfulHandover, subject: charger, message });
     }
-    for (charger, question) in ClosedHostRates::new(treasury).list_doubts()? {
+    for (charger, question) in RateCorrections::new(treasury).list_doubts()? {
         let message = format!("At {charger}: {question}");
         alarms.push(Alarm { kind: AlarmKind::DoubtfulHostRate, subject: charger, message });
     }

@@ -99,8 +99,12 @@ impl Command for CorrectPayout {
         context.books.refresh_chargers(context.time)?;
         let (charger, time) = (context.books.get_charger(&self.charger)?, context.time);
         let (office, treasury) = (&mut context.books.office, &context.books.treasury);
+        let rate_corrections = cowbridge_treasury::RateCorrections::new(treasury);
+        if rate_corrections.book_correction(charger, self.amount_minor, &self.correction, time)? {
+            return Ok(());
+        }
         Payouts::new(treasury).correct_payout(&self.charger, self.amount_minor, &self.correction, time)?;
-        cowbridge_treasury::ClosedHostRates::new(treasury).resolve_amount_doubts(charger)?;
+        rate_corrections.resolve_amount_doubts(charger)?;
         let event = Tenures::new(treasury).date_correction(charger, &self.correction.reference, time)?;
         if let Some(event) = event.filter(|_| !context.is_dry_run) {
             office.sign_host_events(charger, &[event], time)?;

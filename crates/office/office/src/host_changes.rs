@@ -29,8 +29,9 @@ pub enum HostEventKind {
     /// From `start_time` on, `payee` has this own rate in minor units per kWh, at any charger. The time of the event
     /// orders it among the rates and renamings of all hosts.
     Rate { payee: String, start_time: i64, rate: Option<u32> },
-    /// `payee` is the corrected name of `former_payee`, and has that host's rates and VAT number.
-    Rename { former_payee: String, payee: String },
+    /// `payee` is the corrected name of `former_payee`, and has that host's rates and VAT number. With `is_reverted`,
+    /// `payee` is another host after all, and loses what the renaming has given them.
+    Rename { former_payee: String, payee: String, is_reverted: bool },
 }
 
 /// The earnings of a charger that closed periods have fixed. No later reassignment moves them, even if a restore has

@@ -41,6 +41,7 @@ pub use accounting::period_closes::PeriodCloses;
 pub use accounting::periods::Periods;
 pub use accounting::positions::Positions;
 pub use accounting::projection::Projections;
+pub use accounting::rate_corrections::RateCorrections;
 pub use accounting::reversals::{Reversal, Reversals};
 pub use accounting::sale_terms::SaleTermIndex;
 use accounting::sales::Sales;

@@ -18,13 +18,13 @@ use crate::retirements::{list_alarm_kinds, schedule_retirement};
 use crate::tariffs::{build_host_rate, list_host_rates, list_payouts};
 
 /// The host of C4 and C5.
-const FORMER_NAME: &str = "Member host 2";
+pub const FORMER_NAME: &str = "Member host 2";
 
 fn build_import(rows: &str) -> ImportChargers {
     ImportChargers(build_file(&format!("charger_id,payee,takes_earnings,is_renamed,vat_number\n{rows}")))
 }
 
-fn import_rows(cooperative: &Cooperative, rows: &str) -> ImportSummary {
+pub fn import_rows(cooperative: &Cooperative, rows: &str) -> ImportSummary {
     cooperative.call(build_import(rows))
 }
 
@@ -44,7 +44,7 @@ fn create_selling_cooperative(has_rate: bool) -> Cooperative {
 }
 
 /// Closes the period, and returns the payouts of C4 and C5.
-fn close_payouts(cooperative: &mut Cooperative) -> Vec<i64> {
+pub fn close_payouts(cooperative: &mut Cooperative) -> Vec<i64> {
     cooperative.spread_updates();
     let payouts = cooperative.call(ListPayouts { period: None }).1;
     cooperative.call(ClosePeriod::default());
@@ -113,6 +113,41 @@ fn chargers_that_go_to_two_new_names_need_a_decision() {
 }
 
 #[test]
+fn renaming_is_reverted_by_the_answer_no_until_a_close_has_paid_it() {
+    let mut cooperative = create_selling_cooperative(true);
+    cooperative.back_up_office();
+    import_rows(&cooperative, "C4,Inn,yes,,\nC5,Inn,yes,,");
+    for (answer, expected_rates) in [("no", vec![]), ("yes", vec![("Inn".into(), Some(36))]), ("no", vec![])] {
+        import_rows(&cooperative, &format!("C5,Inn,yes,{answer},"));
+        assert_eq!(list_host_rates(&cooperative), expected_rates, "answer={answer}");
+    }
+    cooperative.spread_updates();
+    cooperative.restore_on_new_machine();
+    cooperative.spread_updates();
+    cooperative.call(Resume::default());
+    assert_eq!(close_payouts(&mut cooperative), [300, 300]);
+    assert!(cooperative.export_period(1).contains(r#""payee":"Inn","vat_number":null"#));
+
+    let mut cooperative = create_selling_cooperative(true);
+    import_rows(&cooperative, "C4,Inn,yes,,\nC5,Inn,yes,,");
+    assert_eq!(close_payouts(&mut cooperative), [360, 360]);
+    cooperative.assert_refusal(build_import("C5,Inn,yes,no,"), "has been paid as the corrected name");
+}
+
+#[test]
+fn reverted_import_leaves_no_rate_or_vat_number_with_the_mistaken_name() {
+    let mut cooperative = create_selling_cooperative(true);
+    import_rows(&cooperative, "C4,Member host 0,yes,,");
+    for row in ["C5,Inn,yes,yes,", &format!("C5,{FORMER_NAME},yes,,"), "C4,Inn,yes,,"] {
+        import_rows(&cooperative, row);
+    }
+    assert_eq!(close_payouts(&mut cooperative), [300, 360]);
+    let export = cooperative.export_period(1);
+    assert!(export.contains(r#""payee":"Inn","vat_number":null"#));
+    assert!(export.contains(&format!(r#""payee":"{FORMER_NAME}","vat_number":"CHE-1""#)));
+}
+
+#[test]
 fn returning_host_has_their_own_rate() {
     let mut cooperative = create_cooperative();
     cooperative.call(build_host_rate("Dairy", Some(36)));
@@ -153,7 +188,7 @@ fn renaming_returns_after_a_restore() {
 }
 
 /// Lets `sign` write records as release 0.5.0 did, and leaves the treasury as its migration does.
-fn sign_legacy_records(cooperative: &mut Cooperative, sign: impl FnOnce(&mut Office, i64)) {
+pub fn sign_legacy_records(cooperative: &mut Cooperative, sign: impl FnOnce(&mut Office, i64)) {
     let time = cooperative.advance_time(600);
     cooperative.service = None;
     sign(&mut cooperative.get_directory().open_office(time).unwrap(), time);
@@ -161,7 +196,7 @@ fn sign_legacy_records(cooperative: &mut Cooperative, sign: impl FnOnce(&mut Off
     cooperative.restart_office();
 }
 
-fn sign_legacy_rate(office: &mut Office, (start_time, rate): (i64, Option<u32>), chargers: &[u32], time: i64) {
+pub fn sign_legacy_rate(office: &mut Office, (start_time, rate): (i64, Option<u32>), chargers: &[u32], time: i64) {
     let records = draft_host_payouts(chargers.iter().map(|&charger| (start_time, rate, ChargerId(charger))));
     TariffSigner::new(office).sign_records(records, time).unwrap();
 }
@@ -209,7 +244,7 @@ fn closed_sale_at_a_wrong_rate_is_corrected_once_or_left_to_the_treasurer() {
         assert_eq!(close_period(&cooperative), [if has_correction { 700 } else { 720 }, 0]);
         assert_eq!(list_assertions(&cooperative, "Dairy", ItemKind::CorrectedRate), [Some(-120)]);
         if has_correction {
-            cooperative.call(build_correction("B", 0));
+            cooperative.call(build_correction("HOST-RATE-1", 0));
             assert!(!has_alarm(&cooperative));
         } else {
             execute_sql(&cooperative, "INSERT INTO unchecked_hosts VALUES (NULL)");

@@ -29,6 +29,7 @@ mod known_issues_reserves;
 mod known_issues_restores;
 mod late_histories;
 mod late_sales;
+mod legacy_host_rates;
 mod lost_assignments;
 mod lost_decisions;
 mod lost_grants;

@@ -10,11 +10,9 @@ use serde::Deserialize;
 use crate::accounting::host_rates::RateCache;
 use crate::accounting::host_renames::HostRenames;
 use crate::accounting::hosts::Hosts;
+use crate::accounting::rate_corrections::RateDifference;
 use crate::accounting::sales::Session;
-use crate::{Correction, HostRates, Payouts, Prices, Result, SaleTermIndex, Tenures, Treasury, format_decimal};
-
-/// Starts the reference of each correction that is booked here.
-const REFERENCE_PREFIX: &str = "HOST-RATE-";
+use crate::{HostRates, Prices, RateCorrections, Result, SaleTermIndex, Tenures, Treasury};
 
 #[derive(Deserialize)]
 struct ClosedSale {
@@ -103,13 +101,13 @@ impl<'a> ClosedHostRates<'a> {
         Ok(())
     }
 
-    /// Books the differences in the closed sales of the hosts in `unchecked_hosts`, and what later closes change about
+    /// Books or lists the differences in the closed sales of the hosts in `unchecked_hosts`, and what later closes change about
     /// them. A lost record may change a rate, so do not call it during a hold.
     pub fn correct_closed_rates(self, directory: &Directory, time: i64) -> Result<()> {
         let payees = self.treasury.query_rows::<(Option<String>,)>("SELECT payee FROM unchecked_hosts", [])?;
         let payees = HashSet::from_iter(payees.into_iter().map(|(payee,)| payee));
         if payees.contains(&None) {
-            HostRenames::new(self.treasury).copy_legacy_vat_numbers()?;
+            HostRenames::new(self.treasury).store_legacy_doubts()?;
         }
         if !payees.is_empty() && HostRates::new(self.treasury).has_rates()? {
             let sql = "SELECT DISTINCT charger FROM host_statement_payouts JOIN host_statements USING (number)
@@ -132,7 +130,8 @@ impl<'a> ClosedHostRates<'a> {
         if sales.is_empty() {
             return Ok(());
         }
-        let (tariffs, mut sums_thousandths) = (Prices::new(self.treasury).load_tariffs()?, BTreeMap::<_, i64>::new());
+        let (tariffs, mut sums_thousandths) =
+            (Prices::new(self.treasury).load_tariffs()?, BTreeMap::<_, (i64, bool)>::new());
         for ClosedSale { session, period, payee, rate, corrected_wh } in sales {
             let (booked_terms, key) =
                 (SaleTermIndex::new(self.treasury).load_terms(&session)?, (session.charger, session.sequence));
@@ -143,61 +142,22 @@ impl<'a> ClosedHostRates<'a> {
                 due - booked
             };
             let debit_wh = session.paid_wh - session.returned_wh.unwrap_or(0);
-            *sums_thousandths.entry((session.charger, period, payee)).or_default() +=
-                compute_difference(debit_wh) - compute_difference(corrected_wh);
+            let has_lapsed_rate = rate.is_none() && HostRates::new(self.treasury).has_own_rate(&payee)?;
+            let sum = sums_thousandths.entry((session.charger, period, payee)).or_default();
+            *sum = (sum.0 + compute_difference(debit_wh) - compute_difference(corrected_wh), sum.1 || has_lapsed_rate);
             let sql = "UPDATE stated_host_rates SET corrected_wh = ? WHERE charger = ? AND sequence = ?";
             self.treasury.execute(sql, (debit_wh, key.0, key.1))?;
             if session.returned_wh.is_some() {
                 self.treasury.execute("DELETE FROM unsettled_host_rates WHERE charger = ? AND sequence = ?", key)?;
             }
         }
-        for ((charger, period, payee), thousandths) in sums_thousandths {
+        for ((charger, period, payee), (thousandths, has_lapsed_rate)) in sums_thousandths {
             let amount_minor = (thousandths + 500 * thousandths.signum()) / 1_000;
             if amount_minor != 0 {
-                self.book_difference(charger, period, &payee, amount_minor, time)?;
+                let difference = RateDifference { charger, period, payee, amount_minor, has_lapsed_rate };
+                RateCorrections::new(self.treasury).add_difference(&difference, time)?;
             }
         }
         Ok(())
-    }
-
-    /// Leaves the amount to the treasurer if the payout was withheld, or if a correction may have covered it.
-    fn book_difference(self, charger: ChargerId, period: u32, payee: &str, amount_minor: i64, time: i64) -> Result<()> {
-        let sql = "SELECT name, (SELECT count(*) + 1 FROM payout_corrections WHERE reference LIKE ?3 || '%'),
-                          EXISTS (SELECT 1 FROM payout_corrections WHERE charger = ?1 AND period >= ?2 AND reference NOT LIKE ?3 || '%')
-                          OR EXISTS (SELECT 1 FROM payouts WHERE charger = ?1 AND period = ?2 AND withheld_minor != 0)
-                          OR EXISTS (SELECT 1 FROM late_withholdings CROSS JOIN payables ON id = payable
-                                     WHERE charger = ?1 AND period = ?2)
-                   FROM chargers WHERE charger = ?1";
-        let (name, number, is_in_doubt): (String, u32, bool) =
-            self.treasury.query_row(sql, (charger, period, REFERENCE_PREFIX))?;
-        let Some(amount_minor) = i32::try_from(amount_minor).ok().filter(|_| !is_in_doubt) else {
-            let amount = format_decimal(amount_minor, Prices::new(self.treasury).get_currency()?.decimal_places);
-            let message = format!(
-                "In period {period}, the own rate of {payee} gives {amount} more than was booked, but that payout was \
-                 withheld or may have been corrected. Enter what is still due with `office correct-payout`, even if it is 0"
-            );
-            return self
-                .treasury
-                .execute("INSERT OR IGNORE INTO host_rate_doubts VALUES (?, 'amount', ?)", (charger, message))
-                .map(drop);
-        };
-        let reason = format!("The sales of period {period} at the rate of {payee}");
-        let correction = Correction { reference: format!("{REFERENCE_PREFIX}{number}"), reason };
-        Payouts::new(self.treasury).correct_payout(&name, amount_minor, &correction, time)?;
-        let sql = "INSERT INTO former_host_earnings SELECT period, charger, ?2, NULL, ?3, 0, 0, ?4, 0, 0, 0
-                   FROM open_period, chargers JOIN sites USING (name) WHERE charger = ?1 AND payee != ?2";
-        self.treasury.execute(sql, (charger, payee, &correction.reference, amount_minor)).map(drop)
-    }
-
-    /// Returns the name of each charger whose rates the treasurer must decide on, with the question.
-    pub fn list_doubts(self) -> Result<Vec<(String, String)>> {
-        self.treasury
-            .query_rows("SELECT name, message FROM host_rate_doubts JOIN chargers USING (charger) ORDER BY 1, 2", [])
-    }
-
-    /// Call it when the treasurer has corrected the charger's payout.
-    pub fn resolve_amount_doubts(self, charger: ChargerId) -> Result<()> {
-        let sql = "DELETE FROM host_rate_doubts WHERE charger = ? AND subject = 'amount'";
-        self.treasury.execute(sql, [charger]).map(drop)
     }
 }

@@ -9,18 +9,22 @@ use std::collections::{BTreeMap, HashMap};
 use cowbridge_office::{HostEvent, HostEventKind, Office};
 use cowbridge_protocol::{ChargerId, SaleTerms};
 
-use crate::accounting::host_schedules::{RateDecisions, find_rate};
+use crate::accounting::host_renames::HostRenames;
+use crate::accounting::host_schedules::{RateDecisions, compute_hostless_key, find_rate};
 use crate::accounting::hosts::Hosts;
 use crate::accounting::legacy_host_rates::convert_records;
 use crate::accounting::sales::Session;
 use crate::{Payouts, RateSchedule, Result, SaleTermIndex, Tenures, Treasury, compute_host_key};
 
-/// Returns the events that give each host of `schedules` exactly that schedule.
+/// Returns the events that give each host of `schedules` exactly that schedule. They are in the order of their start
+/// times, so that the newest rate applies if a renaming merges two schedules.
 fn list_rate_events(schedules: BTreeMap<String, RateSchedule>) -> Vec<HostEventKind> {
-    Vec::from_iter(schedules.into_iter().flat_map(|(payee, schedule)| {
-        let rates = [(0, None)].into_iter().chain(schedule);
-        rates.map(move |(start_time, rate)| HostEventKind::Rate { payee: payee.clone(), start_time, rate })
-    }))
+    let mut rates = Vec::from_iter(schedules.into_iter().flat_map(|(payee, schedule)| {
+        let rates = [(0, None)].into_iter().chain(schedule.into_iter().skip_while(|(_, rate)| rate.is_none()));
+        rates.map(move |(start_time, rate)| (start_time, rate, payee.clone()))
+    }));
+    rates.sort();
+    rates.into_iter().map(|(start_time, rate, payee)| HostEventKind::Rate { payee, start_time, rate }).collect()
 }
 
 /// Reads each host's schedule once.
@@ -61,6 +65,22 @@ impl<'a> HostRates<'a> {
         self.treasury.query_rows(sql, [compute_host_key(payee)])
     }
 
+    /// Returns whether `payee` has an own rate at any time.
+    pub(crate) fn has_own_rate(self, payee: &str) -> Result<bool> {
+        Ok(self.load_schedule(payee)?.iter().any(|(_, rate)| rate.is_some()))
+    }
+
+    /// Call it when `payee` becomes the first host of `charger`. A restored office can learn of a host after the rate that
+    /// release 0.5.0 has signed for them, and that release kept it unless the host had another charger.
+    pub(crate) fn adopt_hostless_rates(self, charger: ChargerId, payee: &str, time: i64) -> Result<()> {
+        let former_payee = compute_hostless_key(charger);
+        let sql = "SELECT EXISTS (SELECT 1 FROM chargers JOIN sites USING (name) WHERE payee = ? AND charger != ?)";
+        if !self.has_own_rate(&former_payee)? || self.treasury.query_row(sql, (payee, charger))? {
+            return Ok(());
+        }
+        self.append_event(HostEventKind::Rename { former_payee, payee: payee.into(), is_reverted: false }, time)
+    }
+
     fn load_schedules(self) -> Result<BTreeMap<String, RateSchedule>> {
         let mut schedules = BTreeMap::<String, RateSchedule>::new();
         for (key, start_time, rate) in self.treasury.query_rows("SELECT * FROM host_rates ORDER BY 1, 2", [])? {
@@ -82,14 +102,7 @@ impl<'a> HostRates<'a> {
     pub(crate) fn insert_event(self, event: &HostEvent, needs_signature: bool) -> Result<()> {
         let row = (event.time, serde_json::to_string(&event.kind)?, needs_signature);
         let is_new = self.treasury.execute("INSERT OR IGNORE INTO host_rate_events VALUES (?, ?, ?, 0)", row)? > 0;
-        if is_new && let HostEventKind::Rename { former_payee, payee } = &event.kind {
-            crate::accounting::host_renames::HostRenames::new(self.treasury).copy_vat_number(former_payee, payee)?;
-            self.treasury.execute(
-                "INSERT INTO unchecked_hosts SELECT payee FROM host_statements WHERE payee = ? LIMIT 1",
-                [payee],
-            )?;
-        }
-        Ok(())
+        if is_new { HostRenames::new(self.treasury).apply_new_event(&event.kind) } else { Ok(()) }
     }
 
     /// Stores an event that follows all others. The office must sign [`Self::take_unsigned_events`].
@@ -153,7 +166,12 @@ impl<'a> HostRates<'a> {
         for event in self.list_events("1")? {
             match event.kind {
                 HostEventKind::Rate { payee, start_time, rate } => decisions.set_rate(&payee, start_time, rate),
-                HostEventKind::Rename { former_payee, payee } => decisions.rename_host(&former_payee, &payee),
+                HostEventKind::Rename { former_payee, payee, is_reverted: false } => {
+                    decisions.rename_host(&former_payee, &payee)
+                }
+                HostEventKind::Rename { former_payee, payee, is_reverted: true } => {
+                    decisions.revert_rename(&former_payee, &payee)
+                }
                 _ => {}
             }
         }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cowbridge_office::{HostEvent, HostEventKind};
 use cowbridge_protocol::ChargerId;
 
+use crate::accounting::host_schedules::find_rate;
 use crate::{HostError, HostRates, Result, Treasury, compute_host_key};
 
 const REASSIGNMENTS_SQL: &str = "WITH reassignments AS (
@@ -13,7 +14,7 @@ const REASSIGNMENTS_SQL: &str = "WITH reassignments AS (
     FROM host_events WHERE kind -> '$.Reassignment' NOT NULL)";
 
 #[derive(Clone, Copy, Eq, PartialEq)]
-pub(crate) enum HostIdentity {
+enum HostIdentity {
     Same,
     Different,
     Ambiguous,
@@ -31,7 +32,7 @@ impl<'a> HostRenames<'a> {
 
     /// `payee` has taken earnings of `former_payee`. They are the same host if `payee` is a new name, and has taken all
     /// chargers in service. The result depends on the state, and not on how the rows were divided into imports.
-    pub fn compare_hosts(self, former_payee: &str, payee: &str) -> Result<HostIdentity> {
+    fn compare_hosts(self, former_payee: &str, payee: &str) -> Result<HostIdentity> {
         let sql = format!(
             "{REASSIGNMENTS_SQL},
              taken AS MATERIALIZED (SELECT charger, time FROM reassignments WHERE former_payee = ?1 AND payee = ?2),
@@ -41,8 +42,6 @@ impl<'a> HostRenames<'a> {
              hosts AS (SELECT charger, payee, standing FROM chargers JOIN sites USING (name))
              SELECT EXISTS (SELECT 1 FROM hosts WHERE payee = ?1 AND standing = 'good'
                             AND charger NOT IN (SELECT charger FROM retirements)),
-                    EXISTS (SELECT 1 FROM host_rate_events
-                            WHERE kind ->> '$.Rename.former_payee' = ?2 AND kind ->> '$.Rename.payee' = ?1),
                     EXISTS (SELECT 1 FROM former_hosts, last WHERE original_payee = ?2 AND handover_time < last.time)
                     OR EXISTS (SELECT 1 FROM hosts, last WHERE payee = ?2 AND charger NOT IN (SELECT charger FROM taken)
                                AND NOT EXISTS (SELECT 1 FROM former_hosts
@@ -51,12 +50,12 @@ impl<'a> HostRenames<'a> {
                             AND charger NOT IN (SELECT charger FROM taken))
                     OR EXISTS (SELECT 1 FROM host_statements, last WHERE payee = ?2 AND host_statements.period < last.period)"
         );
-        let (has_charger_left, is_reverted, is_known_host, is_divided): (bool, bool, bool, bool) =
+        let (has_charger_left, is_known_host, is_divided): (bool, bool, bool) =
             self.treasury.query_row(&sql, (former_payee, payee))?;
         Ok(match () {
             _ if compute_host_key(former_payee) == compute_host_key(payee) => HostIdentity::Same,
             _ if has_charger_left => HostIdentity::Different,
-            _ if is_reverted => HostIdentity::Same,
+            _ if self.find_rename_time(payee, former_payee)?.is_some() => HostIdentity::Same,
             _ if is_known_host => HostIdentity::Different,
             _ if is_divided => HostIdentity::Ambiguous,
             _ => HostIdentity::Same,
@@ -66,13 +65,54 @@ impl<'a> HostRenames<'a> {
     /// Returns whether `former_payee` has a rate or a VAT number to pass on.
     fn has_own_terms(self, former_payee: &str) -> Result<bool> {
         let sql = "SELECT EXISTS (SELECT 1 FROM host_vat_numbers WHERE payee = ?)";
-        let schedule = HostRates::new(self.treasury).load_schedule(former_payee)?;
-        Ok(schedule.iter().any(|(_, rate)| rate.is_some()) || self.treasury.query_row(sql, [former_payee])?)
+        Ok(HostRates::new(self.treasury).has_own_rate(former_payee)? || self.treasury.query_row(sql, [former_payee])?)
     }
 
-    pub fn copy_vat_number(self, former_payee: &str, payee: &str) -> Result<()> {
-        let sql = "INSERT OR IGNORE INTO host_vat_numbers SELECT ?, vat_number FROM host_vat_numbers WHERE payee = ?";
-        self.treasury.execute(sql, (payee, former_payee)).map(drop)
+    /// Returns the time of the last renaming of `former_payee` to `payee`, unless it has been reverted.
+    fn find_rename_time(self, former_payee: &str, payee: &str) -> Result<Option<i64>> {
+        let sql = "SELECT time, kind ->> '$.Rename.is_reverted' FROM host_rate_events
+                   WHERE kind ->> '$.Rename.former_payee' = ? AND kind ->> '$.Rename.payee' = ? ORDER BY time DESC";
+        let event = self.treasury.find_row::<(i64, bool)>(sql, (former_payee, payee))?;
+        Ok(event.filter(|&(_, is_reverted)| !is_reverted).map(|(time, _)| time))
+    }
+
+    /// Applies a renaming or its reversal to the VAT numbers, and has the closed sales of a renamed host checked.
+    pub fn apply_new_event(self, kind: &HostEventKind) -> Result<()> {
+        match kind {
+            HostEventKind::Rename { former_payee, payee, is_reverted: false } => {
+                let sql =
+                    "INSERT OR IGNORE INTO host_vat_numbers SELECT ?, vat_number FROM host_vat_numbers WHERE payee = ?";
+                self.treasury.execute(sql, (payee, former_payee))?;
+                let sql = "INSERT INTO unchecked_hosts SELECT payee FROM host_statements WHERE payee = ? LIMIT 1";
+                self.treasury.execute(sql, [payee]).map(drop)
+            }
+            HostEventKind::Rename { former_payee, payee, is_reverted: true } => {
+                let sql = "DELETE FROM host_vat_numbers
+                           WHERE payee = ? AND vat_number = (SELECT vat_number FROM host_vat_numbers WHERE payee = ?)";
+                self.treasury.execute(sql, (payee, former_payee)).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes from `payee` what a renaming of `former_payee` has given them, if there is one. Returns `false`, and changes
+    /// nothing, if a closed period has paid `payee` since.
+    fn revert_rename(self, former_payee: &str, payee: &str, time: i64) -> Result<bool> {
+        if self.find_rename_time(former_payee, payee)?.is_none() {
+            return Ok(true);
+        }
+        let sql = format!(
+            "{REASSIGNMENTS_SQL}
+             SELECT EXISTS (SELECT 1 FROM rate_corrections WHERE payee = ?2)
+                    OR EXISTS (SELECT 1 FROM host_statements WHERE payee = ?2 AND period >= (
+                        SELECT max(period) FROM reassignments JOIN former_hosts USING (charger)
+                        WHERE former_payee = ?1 AND reassignments.payee = ?2 AND handover_time < time))"
+        );
+        if self.treasury.query_row(&sql, (former_payee, payee))? {
+            return Ok(false);
+        }
+        let kind = HostEventKind::Rename { former_payee: former_payee.into(), payee: payee.into(), is_reverted: true };
+        HostRates::new(self.treasury).append_event(kind, time).map(|()| true)
     }
 
     /// Appends an event for each host that an import has renamed. `events` are those of the import, and `answers` has
@@ -115,24 +155,59 @@ impl<'a> HostRenames<'a> {
                 }
                 (answer, identity) => answer.unwrap_or(identity == HostIdentity::Same),
             };
-            let kind = HostEventKind::Rename { former_payee, payee: payee.clone() };
-            let sql = "SELECT EXISTS (SELECT 1 FROM host_rate_events WHERE kind = ?1 AND time >= (
-                           SELECT max(time) FROM host_events WHERE kind ->> '$.Reassignment.payee' = ?2))";
-            if is_renamed && !self.treasury.query_row::<bool>(sql, (serde_json::to_string(&kind)?, &payee))? {
-                let sql = "SELECT max(?, max(time)) FROM host_events WHERE kind ->> '$.Reassignment.payee' = ?";
-                HostRates::new(self.treasury).append_event(kind, self.treasury.query_row(sql, (time, &payee))?)?;
+            if answer == Some(false) && !self.revert_rename(&former_payee, &payee, time)? {
+                return Err(HostError::ClosedRename { former_payee, payee }.into());
+            }
+            let sql = "SELECT max(time) FROM host_events WHERE kind ->> '$.Reassignment.payee' = ?";
+            let reassignment_time: i64 = self.treasury.query_row(sql, [&payee])?;
+            if is_renamed && self.find_rename_time(&former_payee, &payee)? < Some(reassignment_time) {
+                let kind = HostEventKind::Rename {
+                    former_payee: former_payee.clone(),
+                    payee: payee.clone(),
+                    is_reverted: false,
+                };
+                HostRates::new(self.treasury).append_event(kind, time.max(reassignment_time))?;
+                // A host who returns to their name leaves nothing with the mistaken one.
+                self.revert_rename(&payee, &former_payee, time)?;
                 renamed_payees.insert(payee);
             }
         }
         Ok(renamed_payees)
     }
 
-    /// Release 0.5.0 left the VAT number under the former name.
-    pub fn copy_legacy_vat_numbers(self) -> Result<()> {
-        let sql = format!("{REASSIGNMENTS_SQL} SELECT former_payee, payee FROM reassignments ORDER BY time");
-        for (former_payee, payee) in self.treasury.query_rows::<(String, String)>(&sql, [])? {
-            if self.has_own_terms(&former_payee)? && self.compare_hosts(&former_payee, &payee)? == HostIdentity::Same {
-                self.copy_vat_number(&former_payee, &payee)?;
+    /// Asks about each possible renaming under release 0.5.0 after which the new name lacks a rate or a VAT number. That
+    /// release has not stored whether the treasurer intended this.
+    pub fn store_legacy_doubts(self) -> Result<()> {
+        let sql = format!(
+            "{REASSIGNMENTS_SQL}
+             SELECT former_payee, payee, charger, max(time), former_payee IN (SELECT payee FROM host_vat_numbers)
+                                                             AND payee NOT IN (SELECT payee FROM host_vat_numbers)
+             FROM reassignments JOIN chargers USING (charger) JOIN sites USING (name, payee) GROUP BY 1, 2"
+        );
+        for (former_payee, payee, charger, time, lacks_vat_number) in
+            self.treasury.query_rows::<(String, String, ChargerId, i64, bool)>(&sql, [])?
+        {
+            let rates = HostRates::new(self.treasury);
+            let schedule = rates.load_schedule(&payee)?;
+            let lacks_rate = (rates.list_current_rates(&former_payee, time)?.into_iter())
+                .any(|(start_time, rate)| rate.is_some() && find_rate(&schedule, start_time).is_none());
+            let missing_terms = match (lacks_rate, lacks_vat_number) {
+                (true, true) => "own rate and VAT number",
+                (true, false) => "own rate",
+                (false, true) => "VAT number",
+                (false, false) => continue,
+            };
+            let sql =
+                "SELECT EXISTS (SELECT 1 FROM former_hosts WHERE original_payee = ?1 AND payee = ?1 AND period > (
+                           SELECT max(period) FROM former_hosts WHERE charger = ?2 AND handover_time < ?3))";
+            let has_stayed: bool = self.treasury.query_row(sql, (&former_payee, charger, time))?;
+            if !has_stayed && self.compare_hosts(&former_payee, &payee)? != HostIdentity::Different {
+                let message = format!(
+                    "{payee} has taken the earnings of {former_payee}, but not that host's {missing_terms}. Import this \
+                     charger with is_renamed=yes if only the name was corrected, or else with is_renamed=no"
+                );
+                let sql = "INSERT OR IGNORE INTO host_rate_doubts VALUES (?, 'name', ?)";
+                self.treasury.execute(sql, (charger, message))?;
             }
         }
         Ok(())

@@ -51,6 +51,11 @@ pub enum HostError {
     NothingRenamed(String),
     #[error("payee={0:?} has both is_renamed=yes and is_renamed=no for one former host")]
     ConflictingRename(String),
+    #[error(
+        "payee={payee:?} has is_renamed=no, but has been paid as the corrected name of former_payee={former_payee:?}; \
+         leave the cell empty, and use vat_number=none, `office tariff set-host-rate` and `office correct-payout`"
+    )]
+    ClosedRename { former_payee: String, payee: String },
 }
 
 #[derive(Clone, Copy)]

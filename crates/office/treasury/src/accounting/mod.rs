@@ -27,6 +27,7 @@ pub(crate) mod position;
 pub(crate) mod position_inputs;
 pub(crate) mod positions;
 pub(crate) mod projection;
+pub(crate) mod rate_corrections;
 pub(crate) mod reversals;
 pub(crate) mod sale_terms;
 pub(crate) mod sales;

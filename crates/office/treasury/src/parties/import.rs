@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounting::host_renames::HostRenames;
 use crate::accounting::hosts::{HostChange, HostRow, Hosts};
-use crate::{ChargerIndex, HostStatements, Languages, Periods, Result, Treasury, TreasuryError};
+use crate::{ChargerIndex, HostRates, HostStatements, Languages, Periods, Result, Treasury, TreasuryError};
 
 const MAX_IDENTIFIER_LENGTH: usize = 140;
 const MAX_NAME_LENGTH: usize = 255;
@@ -169,7 +169,7 @@ impl<'a> CsvImporter<'a> {
                 self.import_vat_number(row, &payee, &mut vat_cells)? | position.is_some() | host_change.is_some();
             positions.extend(position.map(|position| (name.clone(), position)));
             host_changes.extend(host_change);
-            let mut values = vec![Some(name.clone()), Some(payee)];
+            let mut values = vec![Some(name.clone()), Some(payee.clone())];
             for (column, max_length) in SITE_TEXT_COLUMNS {
                 values.push(row.get_cell(column).parse_optional(|cell| parse_text(cell, max_length))?);
             }
@@ -178,6 +178,9 @@ impl<'a> CsvImporter<'a> {
             }
             let stored: Option<[Option<String>; 9]> =
                 self.treasury.find_row("SELECT * FROM sites WHERE name = ?", [&name])?;
+            if stored.as_ref().is_none_or(|[_, stored_payee, ..]| stored_payee.is_none()) {
+                HostRates::new(self.treasury).adopt_hostless_rates(charger, &payee, time)?;
+            }
             for (value, stored_value) in values.iter_mut().zip(stored.iter().flatten()) {
                 *value = value.take().or_else(|| stored_value.clone());
             }
@@ -194,10 +197,8 @@ impl<'a> CsvImporter<'a> {
         summary.renamed_payees = HostRenames::new(self.treasury).rename_hosts(&host_events, &rename_answers, time)?;
         for (payee, cell) in vat_cells {
             match cell {
-                // A renaming has copied the number after the row has removed it.
-                Some((_, None)) => {
-                    _ = self.treasury.execute("DELETE FROM host_vat_numbers WHERE payee = ?", [payee])?
-                }
+                // A renaming or its reversal has changed the number after the row has.
+                Some((_, vat_number)) => _ = self.store_vat_number(&payee, vat_number)?,
                 None if table.has_column("vat_number") => {
                     let sql = "SELECT payee, vat_number FROM host_vat_numbers WHERE payee = ?";
                     summary.kept_vat_numbers.extend(self.treasury.find_row::<(String, String)>(sql, [payee])?);
@@ -278,6 +279,11 @@ impl<'a> CsvImporter<'a> {
         if *first_number != vat_number {
             return Err(cell.reject(format!("differs from row {first_row}, which has the same payee")).into());
         }
+        self.store_vat_number(payee, vat_number)
+    }
+
+    /// Returns whether the number of `payee` has changed.
+    fn store_vat_number(self, payee: &str, vat_number: Option<String>) -> Result<bool> {
         let change_count = match vat_number {
             None => self.treasury.execute("DELETE FROM host_vat_numbers WHERE payee = ?", [payee])?,
             Some(vat_number) => self.treasury.execute(

@@ -1,6 +1,6 @@
 -- Changes of version 6 to hosts' own rates. A rate belongs to a host, and a sale has that of its host.
 
--- `kind` is the JSON of a `HostEventKind::Rate` or `HostEventKind::Rename`, and `time` orders them. Rows with a negative
+-- `kind` is the JSON of a `HostEventKind` that concerns rates or names, and `time` orders them. Rows with a negative
 -- `time` are derived from the records of release 0.5.0. `is_applied` says that `host_rates` reflects the row.
 CREATE TABLE host_rate_events (
     time INTEGER NOT NULL, kind TEXT NOT NULL, needs_signature INTEGER NOT NULL, is_applied INTEGER NOT NULL,
@@ -32,7 +32,15 @@ CREATE TABLE unsettled_host_rates (
 CREATE TABLE unchecked_hosts (payee TEXT) STRICT;
 INSERT INTO unchecked_hosts VALUES (NULL);
 
--- What the treasurer must decide about the rates at a charger.
+-- The difference of `payee`'s sales at a charger in a closed period. Until `payout_corrections` has the reference, it
+-- waits for the treasurer.
+CREATE TABLE rate_corrections (
+    reference TEXT PRIMARY KEY, charger INTEGER NOT NULL, period INTEGER NOT NULL, payee TEXT NOT NULL,
+    amount_minor INTEGER NOT NULL, is_automatic INTEGER NOT NULL
+) STRICT;
+CREATE INDEX rate_corrections_by_charger ON rate_corrections (charger, period);
+
+-- What else the treasurer must decide about the rates at a charger.
 CREATE TABLE host_rate_doubts (
     charger INTEGER NOT NULL, subject TEXT NOT NULL CHECK (subject IN ('name', 'amount')), message TEXT NOT NULL,
     PRIMARY KEY (charger, message)
@@ -47,7 +55,8 @@ CREATE TABLE original_names (charger INTEGER PRIMARY KEY, name TEXT NOT NULL) ST
 -- Version 5 gave an abandoned log the host of a charger that had the log's new name.
 INSERT INTO host_rate_doubts
 SELECT DISTINCT log.charger, 'amount', 'Closed periods may have paid this abandoned log to ' || payouts.payee
-       || ', the host of a charger with the same name. Enter what is due with `office correct-payout`, even if it is 0'
+       || ', the host of a charger with the same name. Enter what is due to the log''s own host with `office correct-payout`, '
+       || 'even if it is 0, and deduct it at that charger'
 FROM chargers AS log JOIN chargers AS other ON other.name = log.name AND other.charger != log.charger
 JOIN payouts ON payouts.charger = log.charger AND payouts.name = log.name
 WHERE log.name LIKE '%#' || log.charger AND payouts.payee NOT NULL;
