@@ -302,8 +302,8 @@ impl Federation {
         }
     }
 
-    /// Returns the lengths that a blocking set has accepted, or could accept by the votes on `vote_phase`. This is all
-    /// that can be final at any intact node, and unlike the accept rule it needs no vote of this node.
+    /// Returns the lengths that a blocking set has accepted, or could accept by the votes on `vote_phase`. Unlike the
+    /// accept rule it needs no vote of this node.
     pub fn find_decided_lengths<const N: usize>(
         &self,
         vote_phase: VotePhase,
@@ -313,6 +313,31 @@ impl Federation {
         self.find_blocking_lengths(|node| {
             combine_lanes(self.look_up(&lengths, node), get_lengths(node, VotePhase::Accepted), u32::max)
         })
+    }
+
+    /// Returns what the validators have decided, which covers all that any node can have finalized on their word.
+    ///
+    /// Under an echo rule that includes the echoes of a fast quorum, whose members may be lost before they vote. An accept
+    /// replaces an echo in statements, so it counts too: either an honest member has accepted the entry, or an honest
+    /// majority has echoed it. An honest echo is unique whatever set its node declares.
+    pub(crate) fn tally_decisions<const N: usize>(
+        &self,
+        get_lengths: impl Fn(NodeIndex, VotePhase) -> [u32; N],
+    ) -> Tally<N> {
+        let get_accepted = |node| get_lengths(node, VotePhase::Accepted);
+        let fast_lengths = self.echo_rule.as_ref().map_or([0; N], |rule| {
+            let get_accepted = self.restrict_to_declarers(get_accepted);
+            let get_backed = |node| combine_lanes(get_lengths(node, VotePhase::Echoed), get_accepted(node), u32::max);
+            rule.find_reached_lengths(rule.get_fast_threshold(), &get_backed)
+        });
+        Tally {
+            by_votes: combine_lanes(
+                self.find_decided_lengths(self.get_vote_phase(), &get_lengths),
+                fast_lengths,
+                u32::max,
+            ),
+            by_accepts: self.find_blocking_lengths(get_accepted),
+        }
     }
 
     /// Returns the set that must have stopped a log before [`Self::find_stopped_value`] can bound it.

@@ -165,12 +165,20 @@ impl Succession {
                 by_votes: federation.find_vote_lengths(&get_lengths),
                 by_accepts: [0; N],
             }),
-            VotePhase::Ratified => find_greatest_lengths(self.split_plans().0, terms, |federation| Tally {
-                by_votes: federation.find_decided_lengths(federation.get_vote_phase(), &get_lengths),
-                by_accepts: federation.find_blocking_lengths(|node| get_lengths(node, VotePhase::Accepted)),
+            VotePhase::Ratified => find_greatest_lengths(self.split_plans().0, terms, |federation| {
+                federation.tally_decisions(&get_lengths)
             }),
         };
         std::array::from_fn(|lane| lengths[lane].min(self.find_vote_limit(terms[lane], final_lengths[lane])))
+    }
+
+    /// Returns what the validators of any plan have decided. A node ratifies that once the plan is closed.
+    pub fn find_decided_lengths<const N: usize>(
+        &self,
+        terms: &[Terms; N],
+        get_lengths: impl Fn(NodeIndex, VotePhase) -> [u32; N],
+    ) -> [u32; N] {
+        find_greatest_lengths(&self.plans, terms, |federation| federation.tally_decisions(&get_lengths))
     }
 
     /// The accept rule: that of an open plan, or the ratification of an entry under a closed one.

@@ -9,6 +9,7 @@ mod echo_rule;
 mod first_plans;
 mod generators;
 mod lanes;
+mod lost_validators;
 mod model;
 mod non_core;
 mod one_exchange;

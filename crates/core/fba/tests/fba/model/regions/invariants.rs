@@ -34,9 +34,10 @@ fn list_final_heads(state: &State, log: usize) -> impl Iterator<Item = Head> + C
 }
 
 impl RegionModel {
-    fn list_followers(&self) -> impl Iterator<Item = usize> + Clone {
+    pub(super) fn list_followers(&self) -> impl Iterator<Item = usize> + Clone {
         (0..self.cooperative.honest_count)
             .filter(|&node| Some(node) != self.cooperative.pinned_node && self.holds_entries(node))
+            .filter(|node| !self.cooperative.lost_nodes.contains(node))
     }
 
     fn is_quiescent(&self, state: &State) -> bool {
@@ -79,7 +80,9 @@ impl RegionModel {
 
     fn has_progressed(&self, state: &State, log: usize) -> bool {
         let spec = &self.cooperative.logs[log];
-        let is_honest = |node: NodeIndex| node.to_index() < self.cooperative.honest_count;
+        let is_honest = |node: NodeIndex| {
+            node.to_index() < self.cooperative.honest_count && !self.cooperative.lost_nodes.contains(&node.to_index())
+        };
         let mut plans =
             (0..).zip(&spec.plans).filter(|&(index, _)| get_plan_id(index) >= self.get_first_plan(state, log));
         spec.is_forked()

@@ -139,6 +139,10 @@ pub enum Defect {
     BookingBeyondSeal,
     /// The office reissues by the terminal head although it has booked another branch.
     ReissueAfterOtherBranch,
+    /// Ratifies on votes and accepts, but not on the echoes of a fast quorum.
+    UnratifiedFastQuorum,
+    /// A node does not pass on the statements on which it has finalized.
+    UnrelayedDecision,
     /// The strict node finalizes nothing that a fast quorum may have contradicted.
     RefusedBranch,
     /// These rules need one claim fewer in that phase.
@@ -187,6 +191,9 @@ pub struct Cooperative {
     pub logs: Vec<LogSpec>,
     /// In the order in which the office signs them. Every node eventually holds the last of these.
     pub records: Vec<Records>,
+    /// Honest nodes that may be destroyed at any step. Their claims, and those of the Byzantine nodes, must then arrive
+    /// only for a head that a survivor has finalized, in its decision proof.
+    pub lost_nodes: Vec<usize>,
     /// A node that follows no plan.
     pub pinned_node: Option<usize>,
     /// A node, and another that its owner requires in addition to every set.

@@ -80,6 +80,13 @@ impl RegionModel {
                 || open_plans[0].federation.find_quorum_lengths(get_accepted) >= [end])
     }
 
+    /// Returns how much of `step.head` a survivor has finalized, and so relays the statements for.
+    fn count_proven_entries(&self, state: &State, Step { log, head, .. }: Step) -> u32 {
+        let is_relayed = !self.cooperative.lost_nodes.is_empty() && !self.has_defect(Defect::UnrelayedDecision);
+        let survivors = self.list_followers().filter(|_| is_relayed);
+        survivors.map(|node| state.logs[log][node].final_head.get_common_length(head)).fold(0, u32::max)
+    }
+
     /// Returns how much of `step.head` the node sees `peer` back on `phase`.
     fn observe_claim(&self, state: &State, step: Step, peer: NodeIndex, phase: VotePhase) -> u32 {
         let Some(position) = state.logs[step.log].get(peer.to_index()) else {
@@ -88,9 +95,18 @@ impl RegionModel {
                 Some((_, echo)) if phase == VotePhase::Accepted && echo.conflicts_with(step.head) => {
                     step.head.get_length()
                 }
+                // A proof by accepts has enough honest ones, so only a fast quorum needs the Byzantine nodes.
+                None if !step.is_adversarial && phase == VotePhase::Echoed && self.is_byzantine(state, peer) => {
+                    self.count_proven_entries(state, step)
+                }
                 _ => step.head.get_length() * u32::from(step.is_adversarial && self.is_byzantine(state, peer)),
             };
         };
+        if !step.is_adversarial && self.cooperative.lost_nodes.contains(&peer.to_index()) {
+            let is_in_proof = matches!(phase, VotePhase::Echoed | VotePhase::Accepted);
+            let length = position.get_claim(phase).get_common_length(step.head) * u32::from(is_in_proof);
+            return length.min(self.count_proven_entries(state, step));
+        }
         let is_own = peer.to_index() == step.node;
         let claims = match step.is_adversarial && !is_own {
             true => [position.get_claim(phase), position.released_claims[phase as usize]],
@@ -113,6 +129,10 @@ impl RegionModel {
             let get_lengths = |peer, phase| {
                 [if omitted_claim == Some((peer, phase)) {
                     length
+                } else if (rule, phase) == (Rule::Back(VotePhase::Ratified), VotePhase::Echoed)
+                    && self.has_defect(Defect::UnratifiedFastQuorum)
+                {
+                    0
                 } else {
                     self.observe_claim(state, step, peer, phase)
                 }]
@@ -222,6 +242,7 @@ impl RegionModel {
                 let is_behind_guard = records[step.records_index].first_open_plan < state.first_open_plans[step.node];
                 let position = &state.logs[step.log][step.node];
                 self.holds_entries(step.node)
+                    && (step.is_adversarial || !self.cooperative.lost_nodes.contains(&step.node))
                     && position.snapshot_head.is_prefix_of(step.head)
                     && !step.head.is_prefix_of(position.final_head)
                     && (!is_behind_guard || self.has_defect(Defect::UnguardedClosure))
