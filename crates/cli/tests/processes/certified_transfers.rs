@@ -44,15 +44,15 @@ fn transfer_from_a_valley_that_the_destination_only_has_certified_is_spent_once(
     cooperative.advance_clock(0);
     cooperative.issue_charger("e", "--valley s");
     cooperative.edit_config("e", "meter = ", "valley_states = { n = \"certified\" }\nmeter = ");
-    CHARGERS.iter().for_each(|name| cooperative.edit_config(name, "meter = ", "one_exchange = true\nmeter = "));
     CHARGERS.iter().chain(&["e"]).for_each(|name| cooperative.start_charger(name));
     cooperative.top_up("a", 30);
     cooperative.run_command("phone usual-chargers a");
     carry_certificates(&mut cooperative);
     cooperative.run_command("phone usual-chargers e");
     wait_until("a certificate with the transfer has reached e", || {
-        carry_certificates(&mut cooperative);
+        // A round's checkpoint has what was final at its start.
         let ledger = cooperative.export_ledger("a");
+        carry_certificates(&mut cooperative);
         let last_row = ledger.lines().rfind(|row| row.starts_with("a,") && row.contains(",transfer_out,"))?;
         let sequence: u64 = last_row.split(',').nth(1).unwrap().parse().unwrap();
         (count_missing_entries(&cooperative) > sequence).then_some(())
