@@ -104,8 +104,7 @@ waits for good where an earlier ratifying plan is lost too.
   another. The model reaches that state. Waiting for that quorum's last claims would prevent it, but that is the stall itself.
   The rules above keep such a sale from the office.
 - We expected the final prefixes of abandoned logs to converge. In two runs of 80 chargers, 1 of 43 and 9 of 42 did
-  not. Promise 6 needs the validators that are lost, so `check` only reports unequal lengths.
-  It requires that a shorter final prefix is the ledger's. It compares a longer one by sampled entries alone.
+  not. We took that for a limit, but it was [a bug](../../bugs/0.6.0/abandoned-logs-diverge.md).
 - Validators first listed each abandoned log in every statement, like any stopped log with pending entries. Nothing
   depends on those claims, so they no longer do.
 

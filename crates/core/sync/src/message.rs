@@ -138,6 +138,11 @@ pub enum Message {
     ReceiptCommitments(Vec<Signed<ReceiptCommitment>>),
     /// In place of `Payment`, from wire version 5 on, where the rate or the date decides the payout.
     PricedPayment(Signed<cowbridge_protocol::PricedPayment>),
+    /// From a phone that carries decision proofs. It precedes `Begin`.
+    DecisionOffer(crate::DecisionOffer),
+    /// The offered logs whose proofs the charger needs. It precedes its summary, unless it would be empty.
+    DecisionRequest(std::collections::BTreeSet<ChargerId>),
+    DecisionProof(Arc<crate::DecisionProof>),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -210,7 +215,11 @@ impl Message {
             | Self::TransientMissingDataReport(_)
             | Self::SnapshotRequests(_)
             | Self::RecordRequest(_) => Item::Summary,
-            Self::Statement(_) | Self::CodedStatement(_) => Item::Statements,
+            Self::Statement(_)
+            | Self::CodedStatement(_)
+            | Self::DecisionOffer(_)
+            | Self::DecisionRequest(_)
+            | Self::DecisionProof(_) => Item::Statements,
             Self::CheckpointPositions(_) | Self::Checkpoint(_) | Self::TransferUpdate(_) => Item::Checkpoints,
             Self::Records(_) | Self::KeyDelivery(_) => Item::Records,
             Self::Segments(_) | Self::ReissuedSegments(_) => Item::Segments,

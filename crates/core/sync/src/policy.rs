@@ -36,6 +36,8 @@ pub struct Limits {
     /// Statements that the charger of the contact does not request itself, which anyone can claim that another does,
     /// and those that are much larger than the others.
     pub unusual_statements: Share,
+    /// A phone cannot check them. One takes about 40 kB.
+    pub decision_proofs: Share,
     /// Revocations, allowances and public records, which only the office can sign.
     pub urgent_records: Share,
     /// Sealed ledger keys. They take about 95 B per charger, so those of 18,000 need three default windows.
@@ -66,6 +68,7 @@ pub const LIMITS: Limits = Limits {
     large_proofs: Share::new(7, 8),
     large_accusations: Share::HALF,
     unusual_statements: Share::new(1, 64),
+    decision_proofs: Share::new(1, 4),
     urgent_records: Share::new(1, 8),
     key_pages: Share::new(1, 3),
     relayed_key_pages: Share::new(1, 512),

@@ -45,6 +45,10 @@ impl<'a> Sender<'a> {
         self.link.get_window_bytes()
     }
 
+    pub fn get_wire_version(&self) -> Option<u32> {
+        self.link.get_wire_version()
+    }
+
     pub fn count_remaining_bytes(&self) -> usize {
         let claimed_bytes = self.reserved_bytes + self.segments.count_bytes() + ENVELOPE_BYTES;
         self.link.count_remaining_bytes().saturating_sub(claimed_bytes)

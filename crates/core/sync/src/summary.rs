@@ -124,6 +124,10 @@ pub struct Summary {
     pub checkpoints: Option<Vec<CheckpointPosition>>,
     /// Likewise in a message of its own.
     pub snapshot_requests: Vec<crate::SnapshotRequest>,
+    /// Likewise, from a phone.
+    pub decision_offer: crate::DecisionOffer,
+    /// Likewise, from a charger.
+    pub requested_decisions: std::collections::BTreeSet<ChargerId>,
     /// Likewise, from a charger: one log of each valley that it applies or follows, nearest first. Of the others it
     /// requests the certificates, and entries only with spare bytes. With `None` it follows all.
     pub followed_logs: Option<Vec<ChargerId>>,
@@ -314,6 +318,8 @@ impl Summary {
             keys: Vec::new(),
             checkpoints: None,
             snapshot_requests: Vec::new(),
+            decision_offer: Default::default(),
+            requested_decisions: Default::default(),
             followed_logs: None,
             listing: listing.cloned(),
         })

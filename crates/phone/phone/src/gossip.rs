@@ -1,5 +1,7 @@
 //! The phone's end of the gossip: receipt queries, evidence, summaries, the upload and the download.
 
+use std::collections::BTreeSet;
+
 use cowbridge_protocol::{ChargerId, Receipt, ReceiptTerms, StatementBatch};
 use cowbridge_sync::{
     CheckpointPosition, ContactError, DIGEST_WIRE_VERSION, KeyPosition, Link, MAX_RECEIPT_QUERY_COUNT,
@@ -42,6 +44,7 @@ pub(crate) struct PhoneGossip {
     digest_exchange: Option<DigestExchange>,
     peer_missing_data: MissingDataReport,
     peer_snapshots: Vec<SnapshotRequest>,
+    requested_decisions: BTreeSet<ChargerId>,
     /// The lists of segments that have come ahead of a receipt.
     receipted_lists: Vec<ByteBuf>,
     unverified_statements: StatementBatch,
@@ -53,6 +56,7 @@ impl PhoneGossip {
     pub fn new(phone: &mut Phone, time: i64) -> Self {
         phone.relay.partition = u8::from_le_bytes(phone.wallet.key.derive("partition", &()));
         phone.relay.records.evict_records();
+        phone.relay.decisions.evict_proofs(time, |_, _| true);
         Self {
             time,
             phase: Phase::Idle,
@@ -67,6 +71,7 @@ impl PhoneGossip {
             digest_exchange: None,
             peer_missing_data: MissingDataReport::default(),
             peer_snapshots: Vec::new(),
+            requested_decisions: BTreeSet::new(),
             receipted_lists: Vec::new(),
             unverified_statements: StatementBatch::default(),
             has_commitments: false,
@@ -94,6 +99,7 @@ impl PhoneGossip {
             older.rotate_left(self.salt.select_index(older.len()));
         }
         self.queries = receipts.into_iter().take(MAX_RECEIPT_QUERY_COUNT).cloned().collect();
+        phone.relay.decisions.send_offer(link);
         if link.get_wire_version() >= Some(DIGEST_WIRE_VERSION)
             && phone.get_directory().count_logs() > MAX_UNDIGESTED_LOG_COUNT
         {
@@ -148,6 +154,7 @@ impl PhoneGossip {
             (Phase::Summary, Message::SnapshotRequests(requests)) => {
                 self.peer_snapshots = SnapshotRequest::check_limits(requests)?
             }
+            (Phase::Summary, Message::DecisionRequest(logs)) => self.requested_decisions = logs,
             (Phase::Summary, Message::GroupDigests(digests)) if self.digest_exchange.is_none() => {
                 phone.finish_loading_relay()?;
                 let (report, exchange) = phone.compare_digests(&digests, &self.salt, time)?;
@@ -166,6 +173,7 @@ impl PhoneGossip {
                     checkpoints: self.peer_checkpoints.take(),
                     snapshot_requests: std::mem::take(&mut self.peer_snapshots),
                     followed_logs: self.peer_followed_logs.take(),
+                    requested_decisions: std::mem::take(&mut self.requested_decisions),
                     ..summary
                 };
                 if let Some(exchange) = self.digest_exchange.take() {
@@ -220,6 +228,9 @@ impl PhoneGossip {
             }
             (Phase::Download, Message::TransferUpdate(update)) => {
                 phone.relay.checkpoints.cache.receive_transfer_update(&update, &phone.region.directory)?
+            }
+            (Phase::Download, Message::DecisionProof(proof)) => {
+                phone.relay.decisions.insert_proof(proof, &phone.region.directory, time)
             }
             (Phase::Download, Message::SnapshotPiece(piece)) => phone.relay.snapshots.receive_piece(piece)?,
             (Phase::Download, Message::KeyDelivery(delivery)) => phone.receive_key_delivery(delivery)?,

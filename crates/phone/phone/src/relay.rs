@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use cowbridge_ledger::Chain;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Directory, RecordNumber, Segment, SegmentWriter, prefetch_value};
-use cowbridge_sync::{DEFAULT_WINDOW_BYTES, KeyPageCache, RequestedHead, StatementCache, Summary};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, DecisionCache, KeyPageCache, RequestedHead, StatementCache, Summary};
 
 use crate::Phone;
 use crate::checkpoint_relay::CheckpointRelay;
@@ -68,6 +68,7 @@ pub(crate) struct Relay {
     pub key_pages: KeyPageCache,
     pub statements: StatementCache,
     pub checkpoints: CheckpointRelay,
+    pub decisions: DecisionCache,
     pub evidence: EvidenceCache,
     pub commitments: CommitmentCache,
     pub releases: ReleaseCache,

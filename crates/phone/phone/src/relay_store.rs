@@ -17,8 +17,8 @@ use std::sync::Arc;
 
 use cowbridge_protocol::{Record, Segment, SegmentReader, SegmentWriter};
 use cowbridge_storage::frames::{encode_frame, read_frames};
-use cowbridge_storage::{StorageError, load_value, save_value};
-use cowbridge_sync::{RequestedHead, StatementPosition};
+use cowbridge_storage::{StorageError, load_or_default, load_value, save_value};
+use cowbridge_sync::{DecisionCache, RequestedHead, StatementPosition};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -33,6 +33,8 @@ const RELAY_FILE: &str = "relay";
 const EVIDENCE_VERSION: u16 = 1;
 /// The evidence, and the branches that chargers have requested.
 const EVIDENCE_FILE: &str = "carried-evidence";
+const DECISIONS_VERSION: u16 = 1;
+const DECISIONS_FILE: &str = "carried-decisions";
 /// Fewer obsolete bytes are not worth a rewrite.
 const MIN_COMPACTION_BYTES: usize = 32 * 1_024;
 
@@ -62,6 +64,8 @@ pub(crate) struct RelayStore {
     public_records: PublicRecordFiles,
     /// The contents of [`EVIDENCE_FILE`].
     saved_evidence: (EvidenceCache, VecDeque<Segment>),
+    /// The contents of [`DECISIONS_FILE`].
+    saved_decisions: DecisionCache,
 }
 
 /// Other phones and chargers bring the content of a damaged file again.
@@ -83,6 +87,7 @@ impl Phone {
         self.relay.store.save_time = time;
         self.save_public_records()?;
         self.save_evidence()?;
+        self.save_decisions()?;
         self.save_register()?;
         // The partitions fill at the same rate. Without a limit, one contact would rewrite them all.
         let mut remaining_compaction_count = 4;
@@ -123,6 +128,14 @@ impl Phone {
         Ok(())
     }
 
+    fn save_decisions(&mut self) -> Result<(), StorageError> {
+        if self.relay.store.saved_decisions != self.relay.decisions {
+            save_value(&mut *self.disk, DECISIONS_FILE, DECISIONS_VERSION, &self.relay.decisions)?;
+            self.relay.store.saved_decisions = self.relay.decisions.clone();
+        }
+        Ok(())
+    }
+
     /// Returns whether it has rewritten the partition.
     fn save_partition(&mut self, index: usize, may_compact: bool) -> Result<bool, StorageError> {
         let partition = Partition::from_index(index);
@@ -155,6 +168,11 @@ impl Phone {
             self.apply_evidence(evidence, &branches);
             self.relay.store.saved_evidence = (self.relay.evidence.clone(), self.relay.branches.clone());
         }))?;
+        ignore_damage(load_or_default(&*self.disk, DECISIONS_FILE, DECISIONS_VERSION).map(
+            |decisions: DecisionCache| {
+                (self.relay.store.saved_decisions, self.relay.decisions) = (decisions.clone(), decisions);
+            },
+        ))?;
         let result = match load_value(&*self.disk, RELAY_FILE, RELAY_VERSION) {
             Err(StorageError::UnsupportedVersion { found: 1, .. }) => self.load_relay_version_1(),
             Err(StorageError::UnsupportedVersion { found: 2, .. }) => self.load_relay_version_2(),

@@ -403,6 +403,12 @@ fn add_checkpoint_vectors(vectors: &mut Vectors, directory: &Directory, charger_
     };
     let update = CheckpointUpdate { subject: CheckpointSubject::New(checkpoint), is_whole: true, hashes, signatures };
     vectors.add_message("checkpoint of the segment above, signed by charger 0", Message::Checkpoint(update));
+    let claim = cowbridge_protocol::Claim { length: 300, hash: entry_hash };
+    let lengths = cowbridge_sync::DecisionOffer::from([(log, claim.length)]);
+    vectors.add_message("decision offer", Message::DecisionOffer(lengths.clone()));
+    vectors.add_message("decision request", Message::DecisionRequest([log].into()));
+    let proof = cowbridge_sync::DecisionProof { lengths, openings: vec![(log, claim)], ..Default::default() };
+    vectors.add_message("decision proof without signatures", Message::DecisionProof(proof.into()));
     let name = "positions that list it, for a salt of 16 times the byte 5";
     vectors.add_message(name, Message::CheckpointPositions(vec![position]));
     let item = ListedItem { log, kind: ListedKind::Transfer, sequence: 0, key_id: None, ciphertext: &[] };

@@ -237,6 +237,11 @@ impl Committee {
             && self.update_members(replica)
     }
 
+    /// Returns the statements whose echoes or accepts were counted since the last call.
+    pub(super) fn take_counted_statements(&mut self) -> Vec<Arc<Statement>> {
+        std::mem::take(&mut self.members.counted_statements)
+    }
+
     pub fn find_latest(&self, id: ChargerId) -> Option<&Arc<Statement>> {
         self.members.find_member(id)?.get_latest()
     }

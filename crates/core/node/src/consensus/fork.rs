@@ -117,7 +117,9 @@ impl ConsensusContext<'_> {
             .keys()
             .filter(|&&id| self.replica.get_directory().get_valleys().find_valley(id) == Some(valley));
         let logs = self.replica.get_directory().get_valleys().get_valley(valley).logs.iter();
-        let off_required_branch = logs.filter(|&&id| !self.list_required_heads(id).is_empty());
+        let off_required_branch = logs.filter(|&&id| {
+            !self.list_required_heads(id).is_empty() || self.consensus.decisions.list_claims(id).next().is_some()
+        });
         for id in BTreeSet::from_iter(foreign_claims.keys().chain(forked).chain(off_required_branch).copied()) {
             // A busy honest log is listed singly too, and is often merely ahead of the replica.
             let log = self.replica.get_log(id);
@@ -142,7 +144,9 @@ impl ConsensusContext<'_> {
     fn resolve_fork(&mut self, id: ChargerId, fork: &mut Fork, claims: Vec<ForeignClaim>) {
         let floor = self.replica.get_log(id).get_floor();
         let (mut used_heads, mut traces) = (HashSet::new(), BTreeMap::new());
-        let required_heads = self.list_required_heads(id);
+        let proven_claims = Vec::from_iter(self.consensus.decisions.list_claims(id));
+        let mut required_heads = self.list_required_heads(id);
+        required_heads.extend(proven_claims.iter().map(|&(_, claim)| claim));
         let witnessed_claims = fork.witnesses.values().map(|witness| witness.0);
         for claim in claims.iter().map(|foreign| foreign.claim).chain(witnessed_claims).chain(required_heads.clone()) {
             traces.entry(claim).or_insert_with(|| trace_claim(self.replica, id, fork, claim, &mut used_heads));
@@ -170,6 +174,12 @@ impl ConsensusContext<'_> {
         self.find_double_votes(id, fork, &claims, &traces);
         for (&(member, phase), branch) in &backed_branches {
             self.consensus.committees.raise_backing(member, phase, id, branch.common_length, self.replica);
+        }
+        for ((member, phase), claim) in proven_claims {
+            if let Trace::Complete(branch) = &traces[&claim] {
+                self.consensus.committees.raise_backing(member, phase, id, branch.common_length, self.replica);
+                backed_branches.entry((member, phase)).or_insert(branch);
+            }
         }
         if let Some(voter) = self.replica.get_voter() {
             backed_branches.extend(own_branches.iter().map(|(phase, branch)| ((voter, *phase), branch)));

@@ -30,7 +30,7 @@ impl ConsensusContext<'_> {
         result
     }
 
-    fn insert_verified_statement(&mut self, statement: &Arc<Statement>, time: i64) {
+    pub(super) fn insert_verified_statement(&mut self, statement: &Arc<Statement>, time: i64) {
         if Some(statement.signer) == self.replica.get_voter() && statement.counter > self.store.get_statement_counter()
         {
             let (counter, guarded_counter) = (statement.counter, self.store.get_statement_counter());

@@ -167,7 +167,10 @@ impl Member {
                     DigestCheck::Obsolete => {}
                     DigestCheck::Deferred => is_open[phase as usize] = true,
                     DigestCheck::Mismatch => mismatch_mask |= 1 << (index % 64),
-                    DigestCheck::Match => has_grown = true,
+                    DigestCheck::Match => {
+                        has_grown = true;
+                        verification.note_counted_statement(statement, phase);
+                    }
                 }
             }
             if mismatch_mask != 0 {
@@ -204,7 +207,10 @@ impl Member {
                     }
                     return is_pending;
                 }
-                needs_tally |= verification.count_claim(phase, member_index, id, claim.length);
+                if verification.count_claim(phase, member_index, id, claim.length) {
+                    needs_tally = true;
+                    verification.note_counted_statement(statement, phase);
+                }
                 self.witnesses.keep_explicit_claim(explicit, statement, replica);
                 false
             });

@@ -13,7 +13,7 @@ use crate::Replica;
 use crate::replica::Lanes;
 
 /// The phases whose claims can finalize an entry. The others matter only to a node that publishes statements.
-const FINALIZING_SIDES: [VotePhase; 2] = [VotePhase::Accepted, VotePhase::Echoed];
+pub(super) const FINALIZING_SIDES: [VotePhase; 2] = [VotePhase::Accepted, VotePhase::Echoed];
 
 /// The lengths in both tables only grow, because a claim counts even once it is released.
 pub(super) struct Members {
@@ -26,12 +26,21 @@ pub(super) struct Members {
     claimed: LengthTable,
     /// On the followed branches.
     verified: LengthTable,
+    /// Those that have raised an echo or an accept in `verified`, and are not stored yet.
+    pub counted_statements: Vec<Arc<Statement>>,
 }
 
 impl Members {
     pub fn new(valley: ValleyIndex) -> Self {
         let (claimed, verified) = Default::default();
-        Self { valley, members: Vec::new(), indexes: HashMap::default(), claimed, verified }
+        Self {
+            valley,
+            members: Vec::new(),
+            indexes: HashMap::default(),
+            claimed,
+            verified,
+            counted_statements: Vec::new(),
+        }
     }
 
     /// Makes the ascending `ids` the members, of a valley with `log_count` logs. Returns whether one of them is new.
@@ -171,6 +180,7 @@ impl Members {
             }
             needs_tally |= member.verify_explicit_claims(index, &mut verification);
         }
+        self.counted_statements.append(&mut verification.counted_statements);
         needs_tally
     }
 }

@@ -4,8 +4,10 @@ mod agreement;
 mod awaited_votes;
 mod committee;
 mod committees;
+mod counted_signatures;
 mod coverage;
 mod dead_claims;
+mod decision_proofs;
 mod detached_claims;
 mod double_vote;
 mod fork;
@@ -35,6 +37,9 @@ use cowbridge_sync::{RequestedHead, Salt, StatementCache, StatementPosition};
 use self::awaited_votes::AwaitedVotes;
 pub(crate) use self::committee::Committee;
 use self::committees::Committees;
+pub(crate) use self::counted_signatures::COUNTED_SIGNATURES_FILE;
+use self::counted_signatures::CountedSignatures;
+use self::decision_proofs::Decisions;
 pub(crate) use self::double_vote::build_followed_path;
 use self::fork::Fork;
 pub use self::last_votes::LastClaims;
@@ -54,6 +59,8 @@ pub(crate) struct Consensus {
     forks: BTreeMap<ChargerId, Fork>,
     stall_checkpoint: StallCheckpoint,
     awaited_votes: AwaitedVotes,
+    counted_signatures: CountedSignatures,
+    decisions: Decisions,
     /// Per scope: what this node claims has changed since its last statement.
     is_statement_stale: [bool; 2],
     /// Per scope: when this process last signed a statement.
@@ -83,6 +90,8 @@ impl Consensus {
             forks: BTreeMap::new(),
             stall_checkpoint,
             awaited_votes: AwaitedVotes::load(replica.get_data_disk())?,
+            counted_signatures: CountedSignatures::load(replica)?,
+            decisions: Decisions::default(),
             is_statement_stale: [true; 2],
             statement_times: [None; 2],
             withheld_logs: Default::default(),

@@ -107,13 +107,7 @@ impl Validators {
         declared_set: &QuorumSet,
         plans: &ValidatorPlans,
     ) -> bool {
-        self.succession.list_federations_mut().fold(false, |has_changed, (plan, federation)| {
-            let planned_set = plans.find_plan(plan).and_then(|plan| plan.apply_to(declared_set));
-            // A signer of an earlier version knows no echo rule, and counts as silent under one.
-            let follows_rule = statement.is_version_3 || federation.get_echo_rule().is_none();
-            let quorum_set = planned_set.as_ref().unwrap_or(declared_set);
-            (follows_rule && federation.declare_quorum_set(statement.signer, quorum_set)) | has_changed
-        })
+        declare_quorum_set(&mut self.succession, statement, declared_set, plans)
     }
 
     /// Returns whether that is a change.
@@ -177,12 +171,29 @@ impl Validators {
     }
 }
 
+/// Records the set in `statement` under each plan of `succession`. Returns whether it is a change.
+pub(super) fn declare_quorum_set(
+    succession: &mut Succession,
+    statement: &Statement,
+    declared_set: &QuorumSet,
+    plans: &ValidatorPlans,
+) -> bool {
+    succession.list_federations_mut().fold(false, |has_changed, (plan, federation)| {
+        let planned_set = plans.find_plan(plan).and_then(|plan| plan.apply_to(declared_set));
+        // A signer of an earlier version knows no echo rule, and counts as silent under one.
+        let follows_rule = statement.is_version_3 || federation.get_echo_rule().is_none();
+        let quorum_set = planned_set.as_ref().unwrap_or(declared_set);
+        (follows_rule && federation.declare_quorum_set(statement.signer, quorum_set)) | has_changed
+    })
+}
+
 /// Returns whether a charger can drop the closed plans of a retired log, until a further entry arrives. The office
-/// cannot: it replaces credit there on the word of those plans.
+/// cannot: it replaces credit there on the word of those plans. The decision proofs of an abandoned log need them too.
 fn is_concluded(id: ChargerId, replica: &Replica) -> bool {
     let (directory, log) = (replica.get_directory(), replica.get_log(id));
     replica.get_voter().is_some()
         && directory.is_retired(id)
+        && !directory.is_abandoned(id)
         && !directory.is_contested(id)
         && [log.get_held(), log.get_ballot().get_backed()] == [log.get_confirmed(); 2]
 }

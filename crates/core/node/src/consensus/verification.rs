@@ -1,9 +1,12 @@
 //! Checks the digests of one valley against the replica.
 
+use std::sync::Arc;
+
 use cowbridge_protocol::{ChargerId, Section, Statement, ValleyIndex, Valleys, VotePhase};
 
 use super::length_table::LengthTable;
 use super::member::PhaseClaim;
+use super::members::FINALIZING_SIDES;
 use crate::Replica;
 use crate::replica::{LANE_COUNT, Lanes, Log, combine_lanes, exceeds_anywhere, keep_lengths_above};
 
@@ -52,6 +55,8 @@ pub(super) struct Verification<'a> {
     /// No greater than the held lengths.
     ceilings: Ceilings,
     verified: &'a mut LengthTable,
+    /// Those with an echo or an accept that this pass has counted.
+    pub counted_statements: Vec<Arc<Statement>>,
 }
 
 impl<'a> Verification<'a> {
@@ -64,11 +69,15 @@ impl<'a> Verification<'a> {
         let ceilings = ceilings.each_ref().map(|ceilings| {
             ceilings.iter().zip(&held_lengths).map(|(ceiling, held)| combine_lanes(ceiling, held, u32::min)).collect()
         });
-        Self { replica, valley, final_lengths, held_lengths, ceilings, verified }
+        Self { replica, valley, final_lengths, held_lengths, ceilings, verified, counted_statements: Vec::new() }
     }
 
     pub fn get_replica(&self) -> &'a Replica {
         self.replica
+    }
+
+    pub fn note_counted_statement(&mut self, statement: &Arc<Statement>, phase: VotePhase) {
+        self.counted_statements.extend(FINALIZING_SIDES.contains(&phase).then(|| statement.clone()));
     }
 
     pub fn covers_phase(&self, phase: VotePhase) -> bool {

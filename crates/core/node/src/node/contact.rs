@@ -3,9 +3,9 @@
 use cowbridge_protocol::{Accusation, ChargerId, Evidence, StatementBatch};
 use cowbridge_sync::policy::LIMITS;
 use cowbridge_sync::{
-    CheckpointPosition, ContactError, DigestReport, Greeting, Hello, KeyPosition, Link, LinkBinding,
-    MAX_RECEIPT_QUERY_COUNT, MAX_RELAYED_COMMITMENT_COUNT, Message, Salt, Sender, SnapshotRequest, Summary,
-    ValleyDigests, check_invalid_signature_count, tolerate_unknown_charger,
+    CheckpointPosition, ContactError, DecisionOffer, DigestReport, Greeting, Hello, KeyPosition, Link, LinkBinding,
+    MAX_DECISION_PROOF_COUNT, MAX_RECEIPT_QUERY_COUNT, MAX_RELAYED_COMMITMENT_COUNT, Message, Salt, Sender,
+    SnapshotRequest, Summary, ValleyDigests, check_invalid_signature_count, tolerate_unknown_charger,
 };
 
 use super::{Durable, Node, Outbox};
@@ -56,6 +56,8 @@ pub struct Contact {
     assumed_checkpoints: Vec<CheckpointPosition>,
     has_digest_request: bool,
     phone_snapshots: Vec<SnapshotRequest>,
+    phone_decisions: DecisionOffer,
+    decision_proof_count: usize,
     requested_records: RequestedRecords,
     has_missing_data_report: bool,
     unverified_statements: StatementBatch,
@@ -85,6 +87,8 @@ impl Contact {
             assumed_checkpoints: Vec::new(),
             has_digest_request: false,
             phone_snapshots: Vec::new(),
+            phone_decisions: DecisionOffer::new(),
+            decision_proof_count: 0,
             requested_records: RequestedRecords::default(),
             has_missing_data_report: false,
             unverified_statements: StatementBatch::default(),
@@ -258,6 +262,9 @@ impl Contact {
             }
             (Phase::Sale, message) if message.is_sale_request() => return Ok(Some(Event::Sale(message))),
             (Phase::Sale, Message::DigestRequest) if !self.has_digest_request => self.has_digest_request = true,
+            (Phase::Sale, Message::DecisionOffer(offer)) if self.phone_decisions.is_empty() => {
+                self.phone_decisions = offer
+            }
             (Phase::Sale, Message::Begin { mut accused, receipts }) if receipts.len() <= MAX_RECEIPT_QUERY_COUNT => {
                 accused.sort_unstable();
                 self.missing_evidence.extend(node.get_gossip_view().list_missing_evidence(&accused, &self.salt, time));
@@ -273,6 +280,10 @@ impl Contact {
                     // It must not take the bytes of a short window.
                     let reserved_bytes = self.link.count_remaining_bytes() / 16 * 15;
                     self.link.try_send(&Message::MissingDataReport(missing_data), reserved_bytes);
+                }
+                let logs = node.consensus.select_requested_decisions(&self.phone_decisions, &node.replica);
+                if !logs.is_empty() {
+                    self.link.try_send(&Message::DecisionRequest(logs), self.link.count_remaining_bytes() / 16 * 15);
                 }
                 let checkpoints = node.list_checkpoint_positions(&self.link, &self.salt, time);
                 node.send_snapshot_requests(&mut self.link, time);
@@ -328,6 +339,12 @@ impl Contact {
             (Phase::Upload(_), Message::Checkpoint(update)) => {
                 self.invalid_signature_count += usize::from(node.receive_checkpoint(update, &self.salt, time).is_err())
             }
+            (Phase::Upload(_), Message::DecisionProof(proof))
+                if self.decision_proof_count < MAX_DECISION_PROOF_COUNT =>
+            {
+                self.decision_proof_count += 1;
+                node.begin_consensus().receive_decision_proof(&proof, time);
+            }
             (Phase::Upload(_), Message::TransferUpdate(update)) => node.receive_transfer_update(&update)?,
             (Phase::Upload(_), Message::SnapshotRequests(requests)) if self.phone_snapshots.is_empty() => {
                 self.phone_snapshots = node.receive_snapshot_requests(requests, time)?
@@ -351,7 +368,9 @@ impl Contact {
                     checkpoints.get_or_insert_default().append(&mut self.assumed_checkpoints);
                 }
                 let snapshot_requests = std::mem::take(&mut self.phone_snapshots);
-                self.phase = Phase::Commit(Summary { keys, checkpoints, snapshot_requests, ..summary }.into());
+                let decision_offer = std::mem::take(&mut self.phone_decisions);
+                self.phase =
+                    Phase::Commit(Summary { keys, checkpoints, snapshot_requests, decision_offer, ..summary }.into());
                 return Ok(Some(Event::UpdatesReceived));
             }
             (Phase::Releases, Message::ReleasePiece(piece)) => node.receive_release_piece(&piece)?,

@@ -145,7 +145,8 @@ impl Node {
         self.begin_consensus().repair_damage();
         self.evidence.check_matched_receipts(&mut self.replica, &mut self.store, time);
         self.update_valley_states(time);
-        self.begin_certification(time).take_new_certificates();
+        self.begin_consensus().restore_counted_statements(time);
+        let certificates = self.begin_certification(time).take_new_certificates();
         self.begin_certification(time).read_transfer_lists();
         self.begin_consensus().run_voting_rules();
         while self.finalize_office_heads(time) {
@@ -153,6 +154,7 @@ impl Node {
         }
         let scopes = self.begin_consensus().list_due_scopes(time);
         self.gossip.record_arrivals(&self.replica, time);
+        self.begin_consensus().save_counted_signatures(&certificates)?;
         let permits = self.store.save_ballots(&scopes, &mut self.replica, &self.identity, time)?;
         self.begin_certification(time).guard_heads()?;
         self.begin_consensus().update_stall_checkpoint(time)?;
@@ -163,6 +165,7 @@ impl Node {
         self.save_clock(time)?;
         self.store.compact_if_due(&mut self.replica, self.evidence.get_convictions(), time)?;
         permits.into_iter().for_each(|permit| self.begin_consensus().publish_statement(permit, time));
+        self.begin_consensus().update_decision_proofs(time);
         self.begin_certification(time).sign_checkpoints();
         self.begin_certification(time).compute_transfer_lists();
         self.commit_count += 1;

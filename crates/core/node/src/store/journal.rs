@@ -12,6 +12,7 @@ use super::compaction::Compaction;
 use super::snapshot::{SNAPSHOT_FILE, STAGED_SNAPSHOT_FILE};
 use super::store_version::{decode_frame_payload, read_version, select_store_version};
 use super::{Convictions, Store};
+use crate::consensus::COUNTED_SIGNATURES_FILE;
 use crate::replica::{ArchiveUpdate, Archiver};
 use crate::{NodeError, Replica};
 
@@ -19,7 +20,7 @@ pub(super) const NETWORK_PREFIX_BYTES: usize = 8;
 pub const JOURNAL_FILE: &str = "journal";
 
 /// The files of the data directory that a node with an undeferred compaction reads only in [`Node::open`].
-pub const WRITE_ONLY_FILES: [&str; 3] = [SNAPSHOT_FILE, JOURNAL_FILE, STAGED_SNAPSHOT_FILE];
+pub const WRITE_ONLY_FILES: [&str; 4] = [SNAPSHOT_FILE, JOURNAL_FILE, STAGED_SNAPSHOT_FILE, COUNTED_SIGNATURES_FILE];
 
 #[derive(Default)]
 pub(super) struct StoreJournal {

@@ -130,10 +130,12 @@ impl Run {
             })
         })?;
         let begin = Message::Begin { accused, receipts: receipts.clone() };
-        let messages = match input.ratio(1, 4)? {
+        let mut messages = match input.ratio(1, 4)? {
             true => vec![Message::DigestRequest, begin, super::digest_values::generate_digest_report(input)?],
             false => vec![begin],
         };
+        let proof = super::checkpoint_values::generate_decision_proof(input)?;
+        messages.insert(0, Message::DecisionOffer(proof.lengths.clone()));
         let Some(Message::Summary(wire)) = phone.exchange(charger, &messages).unwrap_or_default().pop() else {
             return Ok(());
         };
@@ -148,6 +150,7 @@ impl Run {
         messages.extend([
             Message::Receipts(receipts),
             commitments,
+            Message::DecisionProof(proof.into()),
             adversary.generate_summary(input, Some(&reference))?,
         ]);
         _ = phone.exchange(charger, &messages);

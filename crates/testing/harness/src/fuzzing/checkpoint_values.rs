@@ -6,8 +6,8 @@ use arbitrary::{Result, Unstructured};
 use cowbridge_fba::PlanId;
 use cowbridge_protocol::{Certificate, ChargerId, CheckpointRank, Claim, Commitment, CommitmentTag, WireCertificate};
 use cowbridge_sync::{
-    CheckpointId, CheckpointPosition, CheckpointSubject, CheckpointUpdate, HeldCheckpoint, Message, MissingPieces,
-    Salt, SnapshotRequest, TransferUpdate,
+    CheckpointId, CheckpointPosition, CheckpointSubject, CheckpointUpdate, DecisionProof, HeldCheckpoint, Message,
+    MissingPieces, Salt, SnapshotRequest, TransferUpdate,
 };
 
 use super::values::{generate_bytes, generate_list, generate_number};
@@ -90,4 +90,19 @@ pub fn generate_snapshot_requests(input: &mut Unstructured) -> Result<Message> {
 /// The logs may repeat, or be unknown.
 pub fn generate_followed_valleys(input: &mut Unstructured) -> Result<Message> {
     generate_list(input, 3, |input| generate_number(input).map(ChargerId)).map(Message::FollowedValleys)
+}
+
+/// Returns a proof of any lengths, with one certificate and no statement.
+pub fn generate_decision_proof(input: &mut Unstructured) -> Result<DecisionProof> {
+    let generate_claim = |input: &mut Unstructured| {
+        Ok((ChargerId(generate_number(input)?), Claim { length: generate_number(input)?, hash: [0; _] }))
+    };
+    let openings = generate_list(input, 3, generate_claim)?;
+    let claims = vec![(ChargerId(0), Claim { length: 1, hash: [0; _] })];
+    Ok(DecisionProof {
+        lengths: openings.iter().map(|&(log, claim)| (log, claim.length)).collect(),
+        openings,
+        certificates: vec![generate_certificate(input, claims, &[ChargerId(1)])?],
+        ..DecisionProof::default()
+    })
 }

@@ -111,6 +111,7 @@ pub fn fuzz_message(bytes: &[u8]) {
                 let positions = KeyPosition::decode_sparse(&positions).unwrap_or_default();
                 KeyPageCache::default().list_requests(&positions, founding.get_directory());
             }
+            Ok(Message::DecisionProof(proof)) => _ = proof.statements.decode(usize::MAX),
             Ok(Message::CheckpointPositions(positions)) => {
                 positions.iter().flat_map(|position| &position.held).for_each(|held| _ = held.list_signers())
             }

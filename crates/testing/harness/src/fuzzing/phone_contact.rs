@@ -13,7 +13,7 @@ use cowbridge_sync::{
 };
 
 use super::adversary::{Adversary, HONEST_CHARGERS};
-use super::checkpoint_values::{generate_followed_valleys, generate_snapshot_requests};
+use super::checkpoint_values::{generate_decision_proof, generate_followed_valleys, generate_snapshot_requests};
 use super::digest_values::{generate_group_digests, generate_summary_scope};
 use super::sale_values::{generate_meter_values, generate_voucher_results};
 use super::values::{generate_list, generate_number};
@@ -196,14 +196,15 @@ impl Run {
             let position_count = Summary::decode((**wire).clone(), None).map_or(0, |it| it.logs.len() as u32);
             messages.extend([generate_group_digests(input)?, generate_summary_scope(input, position_count)?]);
         }
-        messages.push(summary.clone());
+        let proof = generate_decision_proof(input)?;
+        messages.extend([Message::DecisionRequest(proof.lengths.keys().copied().collect()), summary.clone()]);
         let Ok(mut answers) = charger.exchange(&mut self.phone, &messages) else { return Ok(()) };
         if let (Message::Summary(sent), Some(Message::Summary(answer))) = (summary, answers.pop()) {
             let reference = Summary::decode(*sent, None).expect("the phone has decoded it");
             Summary::decode(*answer, Some(&reference)).expect("an honest phone's summary decodes");
         }
         let mut messages = generate_list(input, 10, |input| self.adversary.generate_updates(input))?.concat();
-        messages.push(Message::End);
+        messages.extend([Message::DecisionProof(proof.into()), Message::End]);
         _ = charger.exchange(&mut self.phone, &messages);
         Ok(())
     }

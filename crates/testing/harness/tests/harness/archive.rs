@@ -25,7 +25,7 @@ static FINALIZED: LazyLock<Vec<[MemoryDisk; 2]>> = LazyLock::new(|| {
         cooperative.gossip_among(&VOTERS);
     }
     assert_eq!(cooperative.machines[0].get_node().get_replica().get_final_length(LONG_LOG), ENTRY_COUNT);
-    assert_eq!(cooperative.machines[0].data.list_files(), ["journal"]);
+    assert_eq!(cooperative.machines[0].data.list_files(), ["counted-signatures", "journal"]);
     cooperative.machines.iter().map(|machine| [&machine.data, &machine.secure].map(MemoryDisk::copy_contents)).collect()
 });
 
@@ -59,7 +59,7 @@ fn crash_at_any_write_of_an_archiving_loses_nothing() {
             machine.restart(success_count);
             assert_eq!(describe_long_log(machine), expected, "{timing:?}, success_count={success_count}");
             if is_complete {
-                assert_eq!(machine.data.list_files(), ["archive", "journal", "last-time"]);
+                assert_eq!(machine.data.list_files(), ["archive", "counted-signatures", "journal", "last-time"]);
                 break;
             }
         }

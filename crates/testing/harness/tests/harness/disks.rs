@@ -54,7 +54,7 @@ static SETTLED: LazyLock<Vec<[MemoryDisk; 2]>> = LazyLock::new(|| {
         cooperative.buy_energy(DriverId(0), charger, 10).unwrap();
     }
     cooperative.converge();
-    assert_eq!(cooperative.machines[0].data.list_files(), ["archive", "journal", "snapshot"]);
+    assert_eq!(cooperative.machines[0].data.list_files(), ["archive", "counted-signatures", "journal", "snapshot"]);
     cooperative.machines.iter().map(|machine| [&machine.data, &machine.secure].map(MemoryDisk::copy_contents)).collect()
 });
 

@@ -10,7 +10,7 @@ use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Message, StatementPosition, Summary};
 
 use crate::successor_logs::{
     ALL, DRIVER, REACHABLE, SELLER, abandon_cut_off_quorum, append_transfer, create_running_cooperative,
-    get_reissued_wh, run_days, sell_on_both_branches, spend_transfer_of_lost_quorum,
+    get_reissued_wh, run_days, sell_on_both_branches,
 };
 use crate::terminal_seals::{compute_excess_wh_after_return, lose_validator_data};
 
@@ -53,19 +53,6 @@ fn pending_transfer_of_an_abandoned_log_is_reissued() {
     });
     assert_eq!(control, 2 * i64::from(OPENING_WH) - 3_000, "control");
     assert_eq!(reissued_wh, control, "the credit of a pending transfer is reissued");
-}
-
-#[test]
-#[should_panic(expected = "an entry that is final at one charger becomes final at the office")]
-fn last_decision_of_lost_validators_becomes_final_everywhere() {
-    let [control, is_final] = [false, true].map(|is_restarted| {
-        let cooperative = spend_transfer_of_lost_quorum(is_restarted);
-        let nodes = [cooperative.office.get_node(), cooperative.machines[5].get_node()];
-        let [office_length, length] = nodes.map(|node| node.get_replica().get_final_length(SELLER));
-        office_length >= length
-    });
-    assert!(control, "control");
-    assert!(is_final, "an entry that is final at one charger becomes final at the office");
 }
 
 /// The control is a charger that has learnt of the decision first.

@@ -17,6 +17,7 @@ mod competing_snapshots;
 mod concurrent_key_changes;
 mod credit;
 mod credit_movement;
+mod decision_proofs;
 mod disks;
 mod distant_valleys;
 mod double_votes;

@@ -519,7 +519,7 @@ pub fn append_transfer(cooperative: &mut Cooperative) {
 }
 
 /// The cut-off quorum finalizes a transfer, and only its destination learns of that. It sells all that it then holds,
-/// and restarts, which drops the quorum's statements.
+/// and may restart.
 pub fn spend_transfer_of_lost_quorum(is_restarted: bool) -> Cooperative {
     let (mut cooperative, destination) = (create_running_cooperative(), ChargerId(5));
     cooperative.buy_energy(DRIVER, SELLER, 3_000).unwrap();

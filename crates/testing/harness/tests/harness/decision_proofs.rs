@@ -1,0 +1,232 @@
+//! Entries that lost validators have made final at one charger only.
+
+use std::sync::Arc;
+
+use cowbridge_harness::{Cooperative, ScriptedPhone};
+use cowbridge_node::Node;
+use cowbridge_office::Replacements;
+use cowbridge_protocol::{ChargerId, Claim, DriverId, Scope};
+use cowbridge_storage::{Disk, MemoryDisk};
+use cowbridge_sync::{DEFAULT_WINDOW_BYTES, DecisionProof, Message, StatementFlight, Summary};
+
+use crate::certificates::{self, DISTANT, FOUNDING, certify_claims, list_chargers};
+use crate::successor_logs::{REACHABLE, SELLER, abandon_logs, run_days, spend_transfer_of_lost_quorum};
+
+/// Of the nine validators of valley 0. With one more they are a fast quorum.
+const LOST: [u32; 6] = [0, 1, 2, 3, 4, 5];
+const SURVIVORS: [u32; 7] = [6, 7, 8, 9, 10, 11, 12];
+
+fn get_node(cooperative: &mut Cooperative, charger: ChargerId) -> &mut Node {
+    cooperative.machines[charger].charger.get_node_mut()
+}
+
+fn create_running_cooperative() -> Cooperative {
+    let mut cooperative = certificates::create_cooperative();
+    list_chargers(0..13).into_iter().for_each(|charger| _ = cooperative.buy_energy(DriverId(1), charger, 100).unwrap());
+    run_days(&mut cooperative, 1, &Vec::from_iter(0..13));
+    cooperative
+}
+
+/// Takes a new phone to each of `chargers` once.
+fn visit_with_new_phone(cooperative: &mut Cooperative, chargers: &[ChargerId]) {
+    cooperative.replace_courier();
+    chargers.iter().for_each(|&charger| assert!(cooperative.run_relay_contact(charger).outcome.is_synced));
+    cooperative.replace_courier();
+}
+
+/// Returns the head after the sale, and what the next contact appends.
+fn sell_energy(cooperative: &mut Cooperative, driver: DriverId, origin: ChargerId) -> Claim {
+    cooperative.buy_energy(driver, origin, 1_000).unwrap();
+    visit_with_new_phone(cooperative, &[origin]);
+    let replica = cooperative.machines[origin].get_node().get_replica();
+    let length = replica.get_held_length(origin);
+    Claim { length, hash: replica.get_hash(origin, length).unwrap() }
+}
+
+/// Seven validators echo a sale of `origin`. Only the distant charger hears enough of them, so none votes.
+fn finalize_on_echoes(cooperative: &mut Cooperative, origin: ChargerId) -> Claim {
+    let claim = sell_energy(cooperative, DriverId(0), origin);
+    for validator in LOST.into_iter().chain([8]) {
+        visit_with_new_phone(cooperative, &[origin, ChargerId(validator), DISTANT]);
+    }
+    assert_eq!(get_node(cooperative, DISTANT).get_replica().get_final_claim(origin), Some(claim));
+    claim
+}
+
+/// Abandons the logs of valley 0, and makes the survivors learn of that before they hear from the distant charger.
+fn abandon_valley(cooperative: &mut Cooperative) {
+    Replacements::new(&mut cooperative.office).set_retiring_chargers(LOST.map(ChargerId).into());
+    Replacements::new(&mut cooperative.office).set_destroyed_chargers(LOST.map(ChargerId).into());
+    abandon_logs(cooperative, list_chargers(0..9));
+    run_days(cooperative, 1, &SURVIVORS[..6]);
+}
+
+/// Each charger restarts after each contact.
+fn run_contacts_with_restarts(cooperative: &mut Cooperative) {
+    for (index, charger) in (0..).zip(SURVIVORS.map(ChargerId).iter().cycle().take(8 * SURVIVORS.len())) {
+        cooperative.time += 60;
+        cooperative.run_relay_contact(*charger);
+        cooperative.machines[*charger].restart(index);
+    }
+}
+
+#[track_caller]
+fn assert_final_everywhere(cooperative: &Cooperative, chargers: &[u32], log: ChargerId, claim: Claim) {
+    let nodes = chargers.iter().map(|&charger| cooperative.machines[ChargerId(charger)].get_node());
+    for node in nodes.chain([cooperative.office.get_node()]) {
+        let replica = node.get_replica();
+        assert_eq!(replica.get_final_claim(log), Some(claim), "charger={:?}", replica.get_voter());
+    }
+}
+
+#[test]
+fn last_decision_of_lost_validators_becomes_final_everywhere() {
+    for is_restarted in [false, true] {
+        let cooperative = spend_transfer_of_lost_quorum(is_restarted);
+        let claim = cooperative.machines[5].get_node().get_replica().get_final_claim(SELLER).unwrap();
+        assert_final_everywhere(&cooperative, &REACHABLE, SELLER, claim);
+    }
+}
+
+#[test]
+fn fast_quorum_that_is_lost_before_it_votes_is_ratified() {
+    // The first origin is lost too, and the second continues in a successor log.
+    for origin in [0, 8].map(ChargerId) {
+        let mut cooperative = create_running_cooperative();
+        let claim = finalize_on_echoes(&mut cooperative, origin);
+        abandon_valley(&mut cooperative);
+        run_days(&mut cooperative, 2, &SURVIVORS);
+        assert_final_everywhere(&cooperative, &SURVIVORS, origin, claim);
+    }
+}
+
+#[test]
+fn decision_spreads_although_the_last_statements_cover_destroyed_entries() {
+    for has_restarts in [false, true] {
+        let (mut cooperative, origin) = (create_running_cooperative(), ChargerId(0));
+        let claim = finalize_on_echoes(&mut cooperative, origin);
+        cooperative.machines[DISTANT].restart(0);
+        sell_energy(&mut cooperative, DriverId(2), ChargerId(1));
+        cooperative.gossip_among(&LOST.map(ChargerId));
+        cooperative.replace_courier();
+        for (signer, survivor) in LOST.into_iter().flat_map(|signer| SURVIVORS.map(|survivor| (signer, survivor))) {
+            let statements = cooperative.machines[ChargerId(signer)].get_node().get_statements();
+            let (statement, time) =
+                (statements.get_statement(ChargerId(signer), Scope::Primary).unwrap().clone(), cooperative.time);
+            get_node(&mut cooperative, ChargerId(survivor)).receive_statement(statement.as_bytes(), time).unwrap();
+        }
+        abandon_valley(&mut cooperative);
+        if has_restarts {
+            run_contacts_with_restarts(&mut cooperative);
+            cooperative.send_courier_to_office();
+        } else {
+            run_days(&mut cooperative, 2, &SURVIVORS);
+        }
+        assert_final_everywhere(&cooperative, &SURVIVORS, origin, claim);
+    }
+}
+
+#[test]
+fn decision_spreads_to_chargers_that_follow_another_branch() {
+    let (mut cooperative, origin) = (create_running_cooperative(), ChargerId(0));
+    let twin = cooperative.machines[origin].duplicate().unwrap();
+    let claim = finalize_on_echoes(&mut cooperative, origin);
+    cooperative.machines[origin] = twin;
+    sell_energy(&mut cooperative, DriverId(2), origin);
+    visit_with_new_phone(&mut cooperative, &[0, 6, 7, 9, 10, 11].map(ChargerId));
+    abandon_valley(&mut cooperative);
+    run_days(&mut cooperative, 3, &SURVIVORS);
+    assert_final_everywhere(&cooperative, &SURVIVORS, origin, claim);
+}
+
+#[test]
+fn certificate_of_lost_validators_is_ratified() {
+    let (mut cooperative, origin) = (create_running_cooperative(), ChargerId(0));
+    let claim = sell_energy(&mut cooperative, DriverId(0), origin);
+    visit_with_new_phone(&mut cooperative, &[origin, DISTANT]);
+    let time = cooperative.time;
+    get_node(&mut cooperative, DISTANT).receive_certificate(certify_claims(&[(origin, claim)]), time).unwrap();
+    get_node(&mut cooperative, DISTANT).commit(time).unwrap();
+    cooperative.machines[DISTANT].restart(0);
+    abandon_valley(&mut cooperative);
+    run_days(&mut cooperative, 2, &SURVIVORS);
+    assert_final_everywhere(&cooperative, &SURVIVORS, origin, claim);
+}
+
+/// All of valley 0 is lost, and every entry that the distant charger holds of it is final there.
+#[test]
+fn decision_spreads_from_a_valley_without_pending_entries() {
+    let (mut cooperative, origin, survivors) = (create_running_cooperative(), ChargerId(0), [9, 10, 11, 12]);
+    let claim = finalize_on_echoes(&mut cooperative, origin);
+    let lost_chargers = list_chargers(0..9);
+    Replacements::new(&mut cooperative.office).set_retiring_chargers(lost_chargers.clone());
+    Replacements::new(&mut cooperative.office).set_destroyed_chargers(lost_chargers.clone());
+    abandon_logs(&mut cooperative, lost_chargers);
+    cooperative.machines[DISTANT].restart(0);
+    run_days(&mut cooperative, 3, &survivors);
+    assert_final_everywhere(&cooperative, &survivors, origin, claim);
+}
+
+/// Uploads `proofs`, and returns those of the download.
+fn exchange_proofs(cooperative: &mut Cooperative, charger: ChargerId, proofs: &[DecisionProof]) -> Vec<DecisionProof> {
+    let (time, charger) = (cooperative.time, &mut cooperative.machines[charger].charger);
+    let mut phone = ScriptedPhone::connect(&FOUNDING, charger, DEFAULT_WINDOW_BYTES, time).unwrap();
+    let answers = phone.exchange(charger, &[Message::Begin { accused: Vec::new(), receipts: Vec::new() }]);
+    let Some(Message::Summary(wire)) = answers.unwrap().pop() else { panic!("the charger sent no summary") };
+    let summary = Message::Summary(Summary::default().encode(Some(&Summary::decode(*wire, None).unwrap())));
+    let upload = proofs.iter().map(|proof| Message::DecisionProof(proof.clone().into())).chain([summary]);
+    let download = phone.exchange(charger, &Vec::from_iter(upload)).unwrap().into_iter();
+    let read_proof = |message| match message {
+        Message::DecisionProof(proof) => Some(Arc::unwrap_or_clone(proof)),
+        _ => None,
+    };
+    download.filter_map(read_proof).collect()
+}
+
+#[test]
+fn charger_relays_only_what_a_proof_shows_and_only_until_it_is_settled() {
+    let (mut cooperative, origin, relay) = (create_running_cooperative(), ChargerId(0), ChargerId(11));
+    let claim = finalize_on_echoes(&mut cooperative, origin);
+    abandon_valley(&mut cooperative);
+    cooperative.run_relay_contact(DISTANT);
+    let [proof] = &exchange_proofs(&mut cooperative, DISTANT, &[])[..] else { panic!("expected one proof") };
+    assert_eq!(proof.lengths, [(origin, claim.length)].into());
+
+    let statements = proof.statements.decode(usize::MAX).unwrap();
+    let verify = |bytes: &Vec<u8>| cowbridge_protocol::Statement::verify(FOUNDING.get_directory(), bytes).unwrap();
+    let statements = Vec::from_iter(statements.iter().map(verify));
+    let other_statements = statements.iter().filter(|statement| statement.signer != origin);
+    let short_proof = DecisionProof { statements: StatementFlight::encode(other_statements), ..proof.clone() };
+    let mut forged_proof = proof.clone();
+    forged_proof.openings.iter_mut().for_each(|(_, claim)| claim.hash[0] ^= 1);
+    assert_eq!(exchange_proofs(&mut cooperative, relay, &[short_proof, forged_proof]), []);
+    let inflated_proof = DecisionProof { lengths: [(origin, claim.length + 1)].into(), ..proof.clone() };
+    assert_eq!(exchange_proofs(&mut cooperative, relay, &[inflated_proof]), std::slice::from_ref(proof));
+
+    run_days(&mut cooperative, 2, &SURVIVORS);
+    for survivor in SURVIVORS.map(ChargerId) {
+        assert_eq!(exchange_proofs(&mut cooperative, survivor, std::slice::from_ref(proof)), []);
+    }
+}
+
+#[test]
+fn stored_signatures_stay_bounded_and_survive_a_torn_append() {
+    const FILE: &str = "counted-signatures";
+    let (mut cooperative, origin) = (create_running_cooperative(), ChargerId(0));
+    let (mut sizes, chargers) = (Vec::new(), list_chargers(0..13));
+    while sizes.windows(2).filter(|pair: &&[u64]| pair[1] < pair[0]).count() < 2 {
+        cooperative.buy_energy(DriverId(2), DISTANT, 10).unwrap();
+        cooperative.buy_energy(DriverId(2), origin, 10).unwrap();
+        cooperative.gossip_among(&chargers);
+        sizes.push(cooperative.machines[DISTANT].data.get_size(FILE).unwrap());
+        assert!(sizes.iter().all(|&size| size < 80_000) && sizes.len() < 200, "sizes={sizes:?}");
+    }
+    let mut data: MemoryDisk = cooperative.machines[DISTANT].data.copy_contents();
+    data.append(FILE, &[7; 5]).and_then(|_| data.sync(FILE)).unwrap();
+    cooperative.machines[DISTANT].replace_data_disk(data);
+    let claim = finalize_on_echoes(&mut cooperative, origin);
+    cooperative.machines[DISTANT].restart(0);
+    abandon_valley(&mut cooperative);
+    run_days(&mut cooperative, 2, &SURVIVORS);
+    assert_final_everywhere(&cooperative, &SURVIVORS, origin, claim);
+}
