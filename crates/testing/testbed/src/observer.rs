@@ -234,7 +234,9 @@ impl ReplicaReport {
             });
         }
         let (mut hasher, mut honest_hasher, mut final_entry_count) = (blake3::Hasher::new(), blake3::Hasher::new(), 0);
-        let list_logs = || replica.list_log_ids().filter(|&log| !replica.get_directory().is_abandoned(log));
+        // A tampered log may end at any time, and `log_ends` has only its charger's last log.
+        let is_omitted = |log| replica.get_directory().is_abandoned(log) && tampered_logs.contains(&log);
+        let list_logs = || replica.list_log_ids().filter(|&log| !is_omitted(log));
         for (log, claim) in list_logs().filter_map(|log| Some((log, replica.get_processed_claim(log)?))) {
             hasher.update(&claim.hash);
             if !tampered_logs.contains(&log) {

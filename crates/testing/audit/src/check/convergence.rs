@@ -4,37 +4,44 @@
 //! An honest log stops growing with the sales, so it must end equal everywhere. A tampered charger can release an entry
 //! at the last contact, so only those of its entries that were final somewhere by the middle of the drain are due.
 //!
-//! An abandoned log has lost the validators that would spread its last decisions, so its final lengths may differ. A
-//! shorter prefix must still be the ledger's, and a sampled entry that was final a week before the first loss is due.
+//! Both hold for abandoned logs too.
 //!
 //! Prefixes are always required. Equality is required after a [`Drain`] that has lasted until nothing changes; a difference
 //! after a shorter one is inconclusive.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 
 use cowbridge_ids::ChargerId;
-use cowbridge_scenario::{DAY_S, FaultKind};
 
 use super::Findings;
 use super::drain::Drain;
 use crate::record::{Difference, Finality, LedgerRow, LogEnd};
 use crate::run::{Run, SampledSession};
 
-/// An entry of an abandoned log is due everywhere if it was final anywhere this long before the first destruction.
-const MAX_PROPAGATION_S: i64 = 7 * DAY_S;
-
 pub fn check_convergence(run: &Run, findings: &mut Findings) {
     let drain = &Drain::new(run);
     check_replicas(run, drain, findings);
     check_sampled_entries(run, drain, findings);
     check_tampered_logs(run, drain, findings);
-    check_abandoned_prefixes(run, findings);
+    check_abandoned_prefixes(run, drain, findings);
     check_prefixes(run, findings);
     check_ledger(run, drain, findings);
 }
 
-fn check_abandoned_prefixes(run: &Run, findings: &mut Findings) {
+/// `log_ends.csv` has only the last log of a tampered charger, so `differences.csv` shows what its earlier ones lack.
+fn check_abandoned_prefixes(run: &Run, drain: &Drain, findings: &mut Findings) {
     for row in run.record.differences.iter().filter(|row| run.is_survivor[row.observer]) {
+        let mut logs = run.record.abandoned_logs.iter();
+        let log = logs.find(|log| log.charger == row.charger && row.final_length < log.length);
+        if let Some(log) = log.filter(|_| run.is_tampered[row.charger]) {
+            let mut due_entries = run.iterate_tampered_finality().filter(|due| due.time <= run.drain_midpoint_time);
+            let is_missing = due_entries
+                .any(|due| due.charger == row.charger && (row.final_length..log.length).contains(&due.sequence));
+            findings.require_after_drain(drain.find_entry_reason(row.observer), !is_missing, || {
+                let (entry, observer) = (run.describe_entry(row.charger, row.final_length), run.get_charger_id(row.observer));
+                format!("{entry} of an abandoned log was final by the middle of the drain, but not at observer_id={observer}")
+            });
+        }
         let Some((hash, sequence)) = row.final_hash.zip(row.final_length.checked_sub(1)) else { continue };
         findings.require(run.find_final_hash(row.charger, sequence) == Some(hash), || {
             let (entry, observer) = (run.describe_entry(row.charger, sequence), run.get_charger_id(row.observer));
@@ -78,15 +85,12 @@ fn check_replicas(run: &Run, drain: &Drain, findings: &mut Findings) {
     for end in iterate_differing_ends(run).filter(|end| !run.has_no_log(end.charger)) {
         differing_lengths[end.observer].insert(end.charger, end.final_length.max(run.find_current_start(end.charger)));
     }
-    let count_current_entries = |(charger, rows): (ChargerId, &Vec<&LedgerRow>)| {
-        let start = rows.partition_point(|row| row.sequence < run.find_current_start(charger));
-        rows[start..].chunk_by(|a, b| a.sequence == b.sequence).count() as u64
+    let count_digested_entries = |(charger, rows): (ChargerId, &Vec<&LedgerRow>)| {
+        let start = if run.is_tampered[charger] { run.find_current_start(charger) } else { 0 };
+        let sequences = rows.chunk_by(|a, b| a.sequence == b.sequence).map(|entry| entry[0].sequence);
+        sequences.filter(|&sequence| sequence >= start && !run.is_booked(charger, sequence)).count() as u64
     };
-    let entry_count: u64 = ChargerId::enumerate(&run.logs).map(count_current_entries).sum();
-    let differences =
-        run.record.differences.iter().filter(|row| row.final_length < run.find_current_start(row.charger));
-    let unequal_count = BTreeSet::from_iter(differences.map(|row| row.charger)).len();
-    findings.notes.extend((unequal_count > 0).then(|| format!("abandoned logs with unequal ends: {unequal_count}")));
+    let entry_count: u64 = ChargerId::enumerate(&run.logs).map(count_digested_entries).sum();
     let mut replicas_by_lengths = HashMap::new();
     for replica in replicas() {
         let (id, lengths) = (run.get_charger_id(replica.charger), &differing_lengths[replica.charger]);
@@ -123,10 +127,8 @@ fn check_replicas(run: &Run, drain: &Drain, findings: &mut Findings) {
 
 /// Returns the sampled sessions that must become final everywhere.
 pub(super) fn iterate_due_sessions<'a>(run: &'a Run) -> impl Iterator<Item = &'a SampledSession<'a>> {
-    let destructions = run.scenario.faults.iter().filter(|fault| fault.kind == FaultKind::Destroy);
-    let due_time = destructions.map(|fault| fault.time - MAX_PROPAGATION_S).min();
     run.sampled_sessions.iter().filter(move |session| {
-        let is_due = session.final_times.iter().flatten().any(|&time| Some(time) <= due_time);
+        let is_due = session.final_times.iter().any(Option::is_some);
         let (charger, sequence) = (session.plug_in.charger, session.receipt.sequence);
         run.find_final_hash(charger, sequence) == Some(session.receipt.entry_hash)
             && (is_due || !run.is_booked(charger, sequence))

@@ -75,11 +75,22 @@ fn sale_of_a_destroyed_charger_is_excused_only_in_an_abandoned_log_that_a_surviv
 }
 
 #[test]
-fn shorter_final_prefix_of_an_abandoned_log_must_match_the_ledger() {
-    let shorten_prefix = |record: &mut RunRecord, hash_byte| {
-        let (observer, charger, final_hash) = (ChargerId(2), ChargerId(0), Some([hash_byte; 32]));
-        record.abandoned_logs.push(AbandonedLog { charger, final_length: 3, length: 3, successor_log: Some(5) });
-        record.replicas.iter_mut().for_each(|replica| replica.final_entry_count = 1);
+fn final_entries_of_an_abandoned_log_are_due_everywhere() {
+    let abandon_log = |record: &mut RunRecord| {
+        let log = AbandonedLog { charger: ChargerId(0), final_length: 3, length: 3, successor_log: Some(5) };
+        record.abandoned_logs.push(log);
+    };
+    let (scenario, mut record) = build_run();
+    abandon_log(&mut record);
+    let verdicts = check_record(&scenario, &record);
+    assert!(verdicts.passed, "{verdicts}");
+    assert_violation("equal_ledgers", "final_entry_count=3; expected 4", |record| {
+        abandon_log(record);
+        record.replicas[1].final_entry_count = 3;
+    });
+    assert_violation("equal_ledgers", "at observer_id=C2 differs from ledger.csv", |record| {
+        abandon_log(record);
+        let (observer, charger, final_hash) = (ChargerId(2), ChargerId(0), Some([3; 32]));
         record.differences.push(Difference {
             observer,
             charger,
@@ -88,30 +99,14 @@ fn shorter_final_prefix_of_an_abandoned_log_must_match_the_ledger() {
             final_hash,
             final_hash_prefix: None,
         });
-    };
-    let (scenario, mut record) = build_run();
-    shorten_prefix(&mut record, 2);
-    let verdicts = check_record(&scenario, &record);
-    assert!(verdicts.passed, "{verdicts}");
-    assert_violation("equal_ledgers", "at observer_id=C2 differs from ledger.csv", |record| shorten_prefix(record, 3));
+    });
 }
 
 #[test]
-fn booked_sale_is_due_everywhere_if_it_was_final_a_week_before_the_first_destruction() {
-    for (age_s, expected_checks) in
-        [(7 * 24 * HOUR_S - 1, &[][..]), (7 * 24 * HOUR_S, &["equal_ledgers", "certified_heads_everywhere"])]
-    {
-        let (mut scenario, mut record) = build_run();
-        book_sale(&mut record);
-        let time = 22 * HOUR_S;
-        record.finality.push(Finality {
-            time,
-            observer: ChargerId(1),
-            charger: ABANDONED,
-            sequence: 0,
-            entry_hash: [4; 32],
-        });
-        scenario.faults.last_mut().unwrap().time = time + age_s;
-        assert_eq!(check_record(&scenario, &record).list_failed_checks(), expected_checks, "age_s={age_s}");
-    }
+fn booked_sale_is_due_everywhere_if_it_was_final_anywhere() {
+    let (scenario, mut record) = build_run();
+    book_sale(&mut record);
+    let (time, observer) = (22 * HOUR_S, ChargerId(1));
+    record.finality.push(Finality { time, observer, charger: ABANDONED, sequence: 0, entry_hash: [4; 32] });
+    assert_eq!(check_record(&scenario, &record).list_failed_checks(), ["equal_ledgers", "certified_heads_everywhere"]);
 }

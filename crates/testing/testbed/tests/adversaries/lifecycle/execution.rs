@@ -15,7 +15,7 @@ use cowbridge_office::{
     list_duties,
 };
 use cowbridge_protocol::{
-    BLOCK_LENGTH, ChargerId, ChargerInfo, DriverId, Operation, SegmentWriter, TransferOrder, ValidatorPlan,
+    BLOCK_LENGTH, ChargerId, ChargerInfo, Claim, DriverId, Operation, SegmentWriter, TransferOrder, ValidatorPlan,
 };
 use cowbridge_scenario::DAY_S;
 use cowbridge_storage::{Disk, MemoryDisk};
@@ -522,9 +522,22 @@ impl Execution {
         Ok(())
     }
 
+    /// Returns whether the tampered charger has made one branch of its abandoned `log` final at an honest party, and has
+    /// cited another one in the successor log. Nobody ratifies the first, but all final prefixes must lie on it.
+    fn has_excluded_branch(&self, log: ChargerId) -> bool {
+        let office = self.cooperative.office.get_node().get_replica();
+        let machines = ChargerId::enumerate(&self.cooperative.machines).filter(|&(index, _)| index != TAMPERED);
+        let replicas = Vec::from_iter(machines.map(|(_, machine)| machine.get_node().get_replica()).chain([office]));
+        let longest = replicas.iter().max_by_key(|replica| replica.get_final_length(log)).unwrap();
+        let is_held = |claim: Claim| longest.get_hash(log, claim.length) == Some(claim.hash);
+        let successor = office.get_directory().find_successor_log(log);
+        office.get_directory().get_voter(log) == TAMPERED
+            && replicas.iter().filter_map(|replica| replica.find_cited_head(successor?)).any(|head| !is_held(head))
+            && replicas.iter().filter_map(|replica| replica.get_final_claim(log)).all(is_held)
+    }
+
     /// Every log has one final prefix at all honest parties, and that is all of an honest log unless it is retired.
-    /// A retired charger follows the other logs only up to the key change that excludes it. The seal of an abandoned
-    /// log can exclude a final branch of the tampered charger.
+    /// A retired charger follows the other logs only up to the key change that excludes it.
     fn check_convergence(&self) -> anyhow::Result<()> {
         let office = self.cooperative.office.get_node();
         for (_, machine) in ChargerId::enumerate(&self.cooperative.machines).filter(|&(index, _)| index != TAMPERED) {
@@ -536,9 +549,7 @@ impl Execution {
                 let is_prefix =
                     claim.is_none_or(|claim| office.get_replica().get_hash(log, claim.length) == Some(claim.hash));
                 ensure!(
-                    claim == expected_claim
-                        || is_excluded && is_prefix
-                        || directory.is_abandoned(log) && directory.get_voter(log) == TAMPERED,
+                    claim == expected_claim || is_excluded && is_prefix || self.has_excluded_branch(log),
                     "log={log} differs: charger={id} has {:?}, and the office has {:?}",
                     node.get_log_status(log),
                     office.get_log_status(log)
