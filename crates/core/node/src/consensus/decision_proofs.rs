@@ -19,6 +19,7 @@ use cowbridge_sync::{DecisionCache, DecisionOffer, DecisionProof, StatementFligh
 use super::members::FINALIZING_SIDES;
 use super::validators::declare_quorum_set;
 use super::{Consensus, ConsensusContext};
+use crate::evidence::EvidenceStore;
 use crate::replica::LANE_COUNT;
 use crate::{NodeError, Replica, ValleyState};
 
@@ -146,27 +147,42 @@ impl Consensus {
     }
 
     /// Returns the logs of which `offer` proves more than this node relays, and more than is settled.
-    pub fn select_requested_decisions(&self, offer: &DecisionOffer, replica: &Replica) -> BTreeSet<ChargerId> {
+    pub fn select_requested_decisions(
+        &self,
+        offer: &DecisionOffer,
+        replica: &Replica,
+        evidence: &EvidenceStore,
+    ) -> BTreeSet<ChargerId> {
         let is_requested = |&(&log, &length): &(&ChargerId, &u32)| {
-            replica.get_directory().is_abandoned(log) && self.lacks_proof(log, length, replica)
+            replica.get_directory().is_abandoned(log) && self.lacks_proof(log, length, replica, evidence)
         };
         offer.iter().filter(is_requested).map(|(&log, _)| log).collect()
     }
 
-    fn lacks_proof(&self, log: ChargerId, length: u32, replica: &Replica) -> bool {
-        length > self.decisions.cache.get_length(log) && length > self.find_settled_length(log, replica)
+    fn lacks_proof(&self, log: ChargerId, length: u32, replica: &Replica, evidence: &EvidenceStore) -> bool {
+        length > self.decisions.cache.get_length(log) && length > self.find_settled_length(log, replica, evidence)
     }
 
     /// Returns what a quorum of the newest plan claims to have accepted of `log`, or that plan has certified.
-    fn find_settled_length(&self, log: ChargerId, replica: &Replica) -> u32 {
+    fn find_settled_length(&self, log: ChargerId, replica: &Replica, evidence: &EvidenceStore) -> u32 {
         let Some(committee) = self.find_committee(log, replica) else { return u32::MAX };
         let (valleys, newest) = (replica.get_directory().get_valleys(), committee.get_succession().get_newest());
         let index = committee.get_log_index(log, valleys);
         let claimed_lengths = committee.find_claimed_quorum_lengths(&newest.federation, index / LANE_COUNT, replica);
+        let mut claimed_length = claimed_lengths[index % LANE_COUNT];
+        // A validator that has lost its data names its accept on a forked log only once it has that branch again. So
+        // only the latest statements count for a convicted log.
+        if evidence.is_convicted(log) {
+            let get_accepted = |id| match Some(id) == replica.get_voter() {
+                true => [replica.get_log(log).get_length(VotePhase::Accepted)],
+                false => [committee.find_latest(id).map_or(0, |latest| latest.get_length(log, VotePhase::Accepted))],
+            };
+            [claimed_length] = newest.federation.find_quorum_lengths(get_accepted);
+        }
         let certificates = self.counted_signatures.list_certificates(&valleys.get_valley(committee.get_valley()).name);
         let checkpoints = certificates.iter().map(|it| &it.checkpoint).filter(|it| it.plan == newest.plan);
         let certified_lengths = checkpoints.filter_map(|it| Some(it.heads[it.find_head_index(log)?].prefix.length));
-        certified_lengths.fold(claimed_lengths[index % LANE_COUNT], u32::max)
+        certified_lengths.fold(claimed_length, u32::max)
     }
 }
 
@@ -205,17 +221,19 @@ impl ConsensusContext<'_> {
     /// Drops the proofs that are settled, and proves the final entries of abandoned logs that are not.
     pub fn update_decision_proofs(&mut self, time: i64) {
         let mut cache = std::mem::take(&mut self.consensus.decisions.cache);
-        cache.evict_proofs(time, |log, length| length > self.consensus.find_settled_length(log, self.replica));
+        cache.evict_proofs(time, |log, length| {
+            length > self.consensus.find_settled_length(log, self.replica, self.evidence)
+        });
         let decisions = &mut self.consensus.decisions;
         decisions.claims.retain(|&(log, ..), claim| claim.length > self.replica.get_log(log).get_confirmed());
         decisions.cache = cache;
         for (valley, logs) in group_abandoned_logs(self.replica) {
             let lengths = logs.into_iter().map(|log| (log, self.replica.get_certified_length(log)));
-            let targets = lengths.filter(|&(log, length)| self.consensus.lacks_proof(log, length, self.replica));
-            // What the seal excludes is never ratified.
+            let targets =
+                lengths.filter(|&(log, length)| self.consensus.lacks_proof(log, length, self.replica, self.evidence));
             let targets = targets.map(|(log, length)| (log, length.min(self.find_provable_length(log))));
             let targets = DecisionOffer::from_iter(
-                targets.filter(|&(log, length)| self.consensus.lacks_proof(log, length, self.replica)),
+                targets.filter(|&(log, length)| self.consensus.lacks_proof(log, length, self.replica, self.evidence)),
             );
             let is_repeated = self.consensus.decisions.attempts.get(&valley).is_some_and(|(old_targets, old_time)| {
                 *old_targets == targets && time.abs_diff(*old_time) < REBUILD_INTERVAL_S
@@ -227,8 +245,12 @@ impl ConsensusContext<'_> {
         }
     }
 
+    /// Under a closed plan, nobody ratifies what the seal excludes.
     fn find_provable_length(&self, log: ChargerId) -> u32 {
-        match self.replica.get_certified_length(log) > self.replica.get_held_length(log) {
+        let succession = self.consensus.find_succession(log, self.replica);
+        let plan = succession.and_then(|succession| succession.find_plan(self.replica.get_confirmed_plan(log)));
+        let lacks_entries = self.replica.get_certified_length(log) > self.replica.get_held_length(log);
+        match lacks_entries || plan.is_some_and(|plan| plan.is_open) {
             true => u32::MAX,
             false => self.find_followed_ratification_limit(log),
         }
@@ -301,7 +323,7 @@ impl ConsensusContext<'_> {
         let directory = self.replica.get_directory();
         let mut lengths = proof.lengths.clone();
         lengths.retain(|&log, length| {
-            directory.is_abandoned(log) && self.consensus.lacks_proof(log, *length, self.replica)
+            directory.is_abandoned(log) && self.consensus.lacks_proof(log, *length, self.replica, self.evidence)
         });
         let Some(valley) = lengths.keys().find_map(|&log| directory.get_valleys().find_valley(log)) else {
             return Ok(());
@@ -320,7 +342,7 @@ impl ConsensusContext<'_> {
         }
         lengths.retain(|&log, _| directory.get_valleys().find_valley(log) == Some(valley));
         lengths.iter_mut().for_each(|(&log, length)| *length = tally.find_decided_length(log).min(*length));
-        lengths.retain(|&log, length| self.consensus.lacks_proof(log, *length, self.replica));
+        lengths.retain(|&log, length| self.consensus.lacks_proof(log, *length, self.replica, self.evidence));
         if lengths.is_empty() {
             return Ok(());
         }

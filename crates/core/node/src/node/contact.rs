@@ -281,7 +281,8 @@ impl Contact {
                     let reserved_bytes = self.link.count_remaining_bytes() / 16 * 15;
                     self.link.try_send(&Message::MissingDataReport(missing_data), reserved_bytes);
                 }
-                let logs = node.consensus.select_requested_decisions(&self.phone_decisions, &node.replica);
+                let logs =
+                    node.consensus.select_requested_decisions(&self.phone_decisions, &node.replica, &node.evidence);
                 if !logs.is_empty() {
                     self.link.try_send(&Message::DecisionRequest(logs), self.link.count_remaining_bytes() / 16 * 15);
                 }

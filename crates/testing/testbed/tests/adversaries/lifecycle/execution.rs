@@ -210,6 +210,10 @@ impl Execution {
             Action::BackUpOffice => {
                 let ballots = self.backups_have_ballots.then(|| self.office_secure.read_register(VOTE_GUARD_REGISTER));
                 self.office_backup = (self.office_data.copy_contents(), ballots.transpose()?);
+                // The releases whose backups lack the ballots stored no signatures either.
+                if !self.backups_have_ballots {
+                    self.office_backup.0.truncate("counted-signatures", 0)?;
+                }
             }
             Action::RestoreOffice => {
                 (self.office_data, self.office_secure) = (self.office_backup.0.copy_contents(), MemoryDisk::new());
