@@ -35,6 +35,11 @@ Byzantine one, a fork, stops and replacements.
 
 **Tests.** `crates/testing/harness/tests/harness/decision_proofs.rs`. `check` and the lifecycle swarm now compare abandoned logs.
 
+**Runs.** `lost-valleys --chargers 80 --days 6 --drain-days 12` ends with equal ledgers on seeds 2 and 7, where 0.5.0 leaves two abandoned logs
+unequal on seed 2. That run's median finality went from 60.7 to 63.3 h, and the simulator's memory from 0.9 to 1.2 GB, together with other fixes. The
+lifecycle swarm passed 400 new seeds around abandonments. Once it compared tampered logs too, an existing case showed that validators who have lost
+their accepts of a forked log need a proof as well.
+
 **Cost.** A commit that has counted new signatures appends them, coded as a flight, with one more sync. A node keeps about three
 statements per signer. Proofs take up to a quarter of a window, but only until an abandoned log is settled. A charger keeps the closed
 plans of an abandoned log for good. We have not repeated the benchmark of one charger.
