@@ -35,9 +35,11 @@ Byzantine one, a fork, stops and replacements.
 
 **Tests.** `crates/testing/harness/tests/harness/decision_proofs.rs`. `check` and the lifecycle swarm now compare abandoned logs.
 
-**Runs.** `lost-valleys --chargers 80 --days 6 --drain-days 12` ends with equal ledgers on seeds 2 and 7, where 0.5.0 leaves two abandoned logs
+**Runs.** `lost-valleys` 2 ends with all 97 abandoned logs equal; seed 7 was not repeated at that size. With
+`--chargers 80 --days 6 --drain-days 12` both seeds end equal, where 0.5.0 leaves two abandoned logs
 unequal on seed 2. That run's median finality went from 60.7 to 63.3 h, and the simulator's memory from 0.9 to 1.2 GB, together with other fixes. The
-lifecycle swarm passed 400 new seeds around abandonments. Once it compared tampered logs too, an existing case showed that validators who have lost
+lifecycle swarm passed 599 of 600 new seeds around abandonments. In seed 83150 the script enrols a charger under a set with one retired and one convicted
+member of four, which the office rightly refuses; its shrunk form has no abandonment. Once it compared tampered logs too, an existing case showed that validators who have lost
 their accepts of a forked log need a proof as well.
 
 **Cost.** A commit that has counted new signatures appends them, coded as a flight, with one more sync. A node keeps about three
