@@ -18,7 +18,7 @@
 - Beyond the 4,096 entries that travel unasked, phones put accused logs first in their requests and reports for a charger that lacks them. No test isolates this order.
 - A false receipt of a distant log is checked by a replay.
 
-**Tests.** `accusation_outlasts_restarts_and_moves_its_log_ahead_in_the_uploads_of_other_phones`, `accusations_that_each_cost_a_replay_convict_at_the_next_visit`, `prefix_travels_with_an_accusation_and_after_thirty_days_in_parts`, `full_cache_keeps_the_prefix_of_an_old_accusation` and `invalid_entry_of_a_distant_valley_convicts_everywhere`.
+**Tests.** `accusation_outlasts_restarts_and_moves_its_log_ahead_in_the_uploads_of_other_phones`, `accusations_that_each_cost_a_replay_convict_at_the_next_visit`, `prefix_of_an_old_accusation_has_only_a_small_share_after_a_restart`, `full_cache_keeps_the_prefix_of_an_old_accusation` and `invalid_entry_of_a_distant_valley_convicts_everywhere`.
 
 **Cost.** A contact can cost two long replays instead of one, or 17 at a low-traffic charger. Each new phone downloads about 40 kB per accused log, for good.
 

@@ -165,13 +165,16 @@ fn full_cache_keeps_the_prefix_of_an_old_accusation() {
     let mut cooperative = create_accused_log(DriverId(1));
     cooperative.run_relay_contact(ChargerId(0));
     cooperative.time += 40 * 86_400;
-    cooperative.courier.set_cache_limits(CacheLimits { segment_bytes: 70_000, ..CacheLimits::default() });
-    let mut other = Branch::new(&FOUNDING, ChargerId(2));
-    for _ in 0..16 {
-        other.append_filler(256, 0);
+    for log in [1, 2, 5].map(ChargerId) {
+        let mut other = Branch::new(&FOUNDING, log);
+        other.append_filler(3_000, 0);
         deliver_log(&mut cooperative, &other);
-        (0..2).for_each(|_| run_short_contact(&mut cooperative, 0));
     }
+    cooperative.run_relay_contact(ChargerId(0));
+    cooperative.courier.set_cache_limits(CacheLimits { segment_bytes: 80_000, ..CacheLimits::default() });
+    // This contact evicts blocks, and is too short to fetch them again.
+    let plug_in = PlugIn { window_bytes: 2_000, ..cooperative.plan_plug_in(0) };
+    run_contact(&mut cooperative.courier, &mut cooperative.machines[0].charger, plug_in, usize::MAX);
     run_short_contact(&mut cooperative, 4);
     assert!(cooperative.machines[4].get_node().get_evidence().contains_key(&ACCUSED));
 }
