@@ -12,6 +12,7 @@ use cowbridge_treasury::Correction;
 use crate::cooperative::Cooperative;
 use crate::host_changes::execute_sql;
 use crate::host_identities::{FORMER_NAME, close_payouts, import_rows, sign_legacy_rate, sign_legacy_records};
+use crate::new_logs::replace_charger;
 use crate::tariffs::list_host_rates;
 
 /// Until [`upgrade_office`] it stores no host's schedule, so it books the published rates as release 0.5.0 did.
@@ -125,6 +126,18 @@ fn treasurer_decides_on_the_vat_number_of_a_possible_renaming() {
         sell_and_close(&mut cooperative);
         assert!(cooperative.export_period(1).contains(&format!(r#""payee":"Inn","vat_number":{expected_number}"#)));
     }
+}
+
+#[test]
+fn replaced_charger_under_the_former_name_does_not_put_a_renaming_in_doubt() {
+    let mut cooperative = create_legacy_cooperative();
+    publish_rate(&mut cooperative, &[4, 5], Some(36), 0);
+    let successor = replace_charger(&mut cooperative, "C4") as u32;
+    import_rows(&cooperative, "C4-2,Inn,yes,,\nC5,Inn,yes,,");
+    publish_rate(&mut cooperative, &[5, successor], None, 660);
+    upgrade_office(&mut cooperative);
+    assert_eq!(list_doubts(&cooperative), []);
+    assert!(list_host_rates(&cooperative).contains(&("Inn".into(), Some(36))));
 }
 
 #[test]

@@ -81,6 +81,12 @@ impl Converter<'_> {
         find_rate(&self.build_published_schedule(charger, RecordNumber::MAX), time)
     }
 
+    /// Returns whether an earlier record has replaced the charger, or abandoned its log.
+    fn is_replaced(&self, charger: ChargerId) -> bool {
+        self.directory.list_successors(charger).next().is_some()
+            && self.directory.find_succession(charger).is_some_and(|record| record.value.number < self.number)
+    }
+
     fn get_host(&mut self, key: &str) -> &mut Host {
         self.hosts.entry(key.into()).or_default()
     }
@@ -146,7 +152,7 @@ impl Converter<'_> {
     }
 
     /// A new name gets the former one's rates in two cases: the release has left them published, or the name has taken
-    /// all chargers of the former one within a period, for which the release promised that.
+    /// all of the former one's chargers in service within a period, for which the release promised that.
     fn apply_reassignment(&mut self, charger: ChargerId, former_payee: &str, time: i64) -> Result<()> {
         let sql = "SELECT period, coalesce((SELECT close_time FROM periods WHERE period = former_hosts.period - 1), 0)
                    FROM former_hosts WHERE charger = ? AND handover_time < ? ORDER BY handover_time DESC";
@@ -168,7 +174,7 @@ impl Converter<'_> {
             find_rate(&former_schedule, time).is_some_and(|rate| self.find_final_rate(charger, time) == Some(rate))
         });
         let sql = "SELECT charger FROM former_hosts WHERE original_payee = ? AND period = ? AND handover_time < ?";
-        let is_complete = self.list_sites(&former_key).next().is_none()
+        let is_complete = self.list_sites(&former_key).all(|(charger, _)| self.is_replaced(charger))
             && self.list_sites(&key).all(|(charger, _)| is_taken(&charger))
             && self.treasury.query_rows(sql, (former_payee, period, time))?.iter().all(is_taken);
         if is_kept || is_complete {
