@@ -253,29 +253,37 @@ impl<'c, 'a> LogCheck<'c, 'a> {
         signed.unwrap_or(0)
     }
 
-    /// Lists what the session earns more than at the published rate, or after a correction more than at its host's.
+    /// Lists what the host's stated rate gives more than the published one, and what is booked more than at the stated
+    /// one. The two add up to the whole difference from the signed records, whatever the office states.
     /// Returns whether the office has stated a rate that accounts for the booked one.
     fn check_stated_rate(&mut self, session: &BookedSession, signed_terms: SaleTerms, base_rate: u32) -> bool {
-        let (booked_terms, stated) = (session.terms, self.log.stated_rates.get(&session.sequence));
+        let Some(&stated) = self.log.stated_rates.get(&session.sequence) else { return false };
         let apply_rate = |host_payout_minor_per_kwh| SaleTerms { host_payout_minor_per_kwh, ..signed_terms };
-        let (kind, expected_terms, source) = match stated {
-            _ if apply_rate(booked_terms.host_payout_minor_per_kwh) != booked_terms => return false,
-            Some(stated) if stated.is_corrected => {
-                (ItemKind::CorrectedRate, apply_rate(stated.payout_minor_per_kwh), "its host's rate gives")
-            }
-            Some(stated) if apply_rate(stated.payout_minor_per_kwh) == booked_terms && booked_terms != signed_terms => {
-                (ItemKind::HostRate, signed_terms, "the records for its charger and date give")
-            }
-            _ => return false,
-        };
+        let (booked_terms, stated_terms) = (session.terms, apply_rate(stated.payout_minor_per_kwh));
+        if apply_rate(booked_terms.host_payout_minor_per_kwh) != booked_terms
+            || !stated.is_corrected && stated_terms != booked_terms
+        {
+            return false;
+        }
         let debit_wh = session.paid_wh.saturating_sub(session.close.map_or(0, |close| close.returned_wh));
-        let [booked_thousandths, expected_thousandths] = [&booked_terms, &expected_terms]
-            .map(|terms| i128::from(compute_host_earnings(debit_wh, terms, base_rate).payout_thousandths));
-        let thousandths = self.add_entry(kind, session.share_index, session.sequence, || {
-            let [booked, expected] = [&booked_terms, &expected_terms].map(describe_terms);
-            format!("it is booked with {booked}, but {source} {expected}")
-        });
-        *thousandths.get_or_insert(0) += booked_thousandths - expected_thousandths;
+        let comparisons = [
+            (
+                ItemKind::HostRate,
+                [stated_terms, signed_terms],
+                "its host has",
+                "the records for its charger and date give",
+            ),
+            (ItemKind::CorrectedRate, [booked_terms, stated_terms], "it is booked with", "its host's rate gives"),
+        ];
+        for (kind, terms, subject, source) in comparisons.into_iter().filter(|(_, terms, ..)| terms[0] != terms[1]) {
+            let [actual_thousandths, expected_thousandths] =
+                terms.map(|terms| i128::from(compute_host_earnings(debit_wh, &terms, base_rate).payout_thousandths));
+            let thousandths = self.add_entry(kind, session.share_index, session.sequence, || {
+                let [actual, expected] = terms.each_ref().map(describe_terms);
+                format!("{subject} {actual}, but {source} {expected}")
+            });
+            *thousandths.get_or_insert(0) += actual_thousandths - expected_thousandths;
+        }
         true
     }
 

@@ -83,6 +83,20 @@ fn other_host_of_one_charger_gets_the_base_payout_and_the_audit_lists_the_differ
 }
 
 #[test]
+fn audit_lists_the_difference_from_the_signed_rate_whatever_the_office_states() {
+    for (stated_rate, expected_minor) in [("NULL", [-60, 0]), ("33", [-30, -30]), ("20", [-160, 100])] {
+        let mut cooperative = create_selling_cooperative(true);
+        import_rows(&cooperative, "C5,Inn,yes,,");
+        assert_eq!(close_payouts(&mut cooperative), [360, 300]);
+        let sql = format!("UPDATE stated_host_rates SET is_corrected = 1, payout_minor_per_kwh = {stated_rate}");
+        execute_sql(&cooperative, &sql);
+        let kinds = [ItemKind::HostRate, ItemKind::CorrectedRate];
+        let sums_minor = kinds.map(|kind| list_assertions(&cooperative, "Inn", kind).iter().flatten().sum::<i128>());
+        assert_eq!(sums_minor, expected_minor, "stated_rate={stated_rate}");
+    }
+}
+
+#[test]
 fn retiring_charger_need_not_be_renamed() {
     let mut cooperative = create_selling_cooperative(true);
     schedule_retirement(&cooperative, "C4", 30);
