@@ -13,6 +13,18 @@ use crate::cooperative::{BINARY, wait_until};
 use crate::stations::OCPP_SECTION;
 use crate::updates::{FOLLOWER, Fleet, KEY_SEEDS, NEW_VERSION, NO_FAULT, OLD_VERSION, create_build, describe_build};
 
+/// An open bug: programs for release 0.4.0 compare the whole text. Remove `should_panic` together with it.
+#[test]
+#[should_panic(expected = "the state has no counts")]
+fn state_of_a_trial_is_that_of_release_0_4_0() {
+    let mut fleet = Fleet::start();
+    fleet.publish_release(NEW_VERSION, NO_FAULT);
+    fleet.visit_charger(FOLLOWER);
+    fleet.wait_for_state(FOLLOWER, "on trial");
+    let status = fleet.cooperative.get_status(FOLLOWER);
+    assert_eq!(status["update"]["state"], "on trial", "the state has no counts");
+}
+
 #[test]
 fn crash_in_the_session_that_passed_the_trial_is_a_failure() {
     let mut fleet = Fleet::start();

@@ -246,6 +246,18 @@ fn damage_never_rolls_a_register_back() {
     assert!(matches!(load_value::<u32>(&disk, "guard", 1), Err(StorageError::Corrupt { .. })));
 }
 
+/// An open bug. Remove `should_panic` together with it.
+#[test]
+#[should_panic(expected = "a register survives one flipped bit")]
+fn register_keeps_its_value_after_one_flipped_bit() {
+    let (directory, disk) = create_register();
+    assert_eq!(load_value::<u32>(&disk, "guard", 1).unwrap(), Some(2), "control");
+    let mut slot = disk.read("guard.1").unwrap();
+    slot[disk.read_register("guard").unwrap().len() - 1] ^= 1;
+    fs::write(directory.path().join("guard.1"), slot).unwrap();
+    assert_eq!(load_value::<u32>(&disk, "guard", 1).ok(), Some(Some(2)), "a register survives one flipped bit");
+}
+
 #[test]
 fn torn_pointer_is_replaced_by_the_new_one() {
     let (directory, mut disk) = create_register();

@@ -9,6 +9,7 @@ mod faults;
 mod framing;
 mod harness;
 mod idle_samples;
+mod known_issues;
 mod metering;
 mod outages;
 mod profiles;

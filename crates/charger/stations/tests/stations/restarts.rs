@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::harness::{Harness, VERSIONS};
 
 /// Returns a station whose messages have timestamps, and that has delivered 100 of `paid_wh` in 10 s.
-fn create_charging_station(version: Version, paid_wh: u32) -> Harness {
+pub fn create_charging_station(version: Version, paid_wh: u32) -> Harness {
     let mut harness = Harness::new(version, paid_wh);
     harness.station_epoch_s = Some(1_700_000_000);
     harness.advance_time(1);
@@ -16,7 +16,7 @@ fn create_charging_station(version: Version, paid_wh: u32) -> Harness {
     harness
 }
 
-fn restart_after(harness: &mut Harness, downtime_s: u64, clock_step_s: i64) {
+pub fn restart_after(harness: &mut Harness, downtime_s: u64, clock_step_s: i64) {
     harness.skip_time(downtime_s);
     harness.epoch_s += clock_step_s;
     harness.restart();

@@ -2,7 +2,7 @@ use cowbridge_bank::{BankError, BankFile, CsvMapping, ValueClass};
 
 use crate::{CHF, assert_rejected, list_amounts, list_transactions};
 
-fn parse_csv(bytes: &[u8], configure: impl FnOnce(&mut CsvMapping)) -> Result<BankFile, BankError> {
+pub fn parse_csv(bytes: &[u8], configure: impl FnOnce(&mut CsvMapping)) -> Result<BankFile, BankError> {
     let mut mapping =
         CsvMapping { date_column: "Date".into(), amount_column: "Amount".into(), ..CsvMapping::default() };
     configure(&mut mapping);

@@ -1,5 +1,6 @@
 mod camt;
 mod csv_mapping;
+mod known_issues;
 mod pain;
 
 use cowbridge_bank::{BankFile, BankTransaction, CurrencyUnit};

@@ -18,7 +18,7 @@ use crate::host_changes::{self, close_period, set_host};
 use crate::new_logs::replace_charger;
 use crate::retirements::{list_alarm_kinds, schedule_retirement};
 
-const SURVIVORS: std::ops::Range<usize> = 4..6;
+pub const SURVIVORS: std::ops::Range<usize> = 4..6;
 
 pub fn build_decision(charger: Option<&str>) -> AbandonLogs {
     AbandonLogs { charger: charger.map(Into::into), is_only_office: false }
@@ -30,7 +30,7 @@ fn list_payouts_minor(cooperative: &Cooperative) -> Vec<(String, Option<String>,
 }
 
 /// Member 0 has 100 kWh at C5 and member 1 at C0. Each has taken 20 kWh when C0 to C3 are destroyed.
-fn create_blocked_cooperative() -> Cooperative {
+pub fn create_blocked_cooperative() -> Cooperative {
     let mut cooperative = Cooperative::new(2);
     cooperative.call(SetAutomaticPlans { is_automatic: false });
     cooperative.buy_credit(0, ChargerId(5), "A", "40.00");

@@ -141,12 +141,12 @@ fn office_that_has_noticed_a_rollback_does_not_repeat_an_issue_unasked() {
 }
 
 /// Returns the enrolment without the treasurer's word on other copies of the office.
-fn build_default_enrollment(cooperative: &Cooperative, name: &str, machine: &str) -> EnrollCharger {
+pub fn build_default_enrollment(cooperative: &Cooperative, name: &str, machine: &str) -> EnrollCharger {
     EnrollCharger { is_never_issued: false, is_only_office: false, ..cooperative.build_enrollment(name, machine) }
 }
 
 /// Only for an office that is still in its founding epoch.
-fn reboot_office(cooperative: &mut Cooperative) {
+pub fn reboot_office(cooperative: &mut Cooperative) {
     cooperative.service = None;
     cooperative.remove_founding_lease();
     cooperative.restart_office();

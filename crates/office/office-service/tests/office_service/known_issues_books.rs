@@ -3,11 +3,17 @@
 
 use std::sync::atomic::Ordering;
 
-use cowbridge_office_service::reports::ListPayouts;
+use cowbridge_office_service::allowance::SignAllowances;
+use cowbridge_office_service::imports::ImportChargers;
+use cowbridge_office_service::money::MarkPaid;
+use cowbridge_office_service::reports::{ListPayables, ListPayouts};
 use cowbridge_protocol::ChargerId;
-use cowbridge_treasury::DAY_S;
+use cowbridge_treasury::{Account, DAY_S};
 
-use crate::host_changes::create_cooperative;
+use crate::compensations::{build_refund, close_account};
+use crate::cooperative::{Cooperative, build_file};
+use crate::host_changes::{close_period, create_cooperative};
+use crate::late_sales::retire_charger;
 
 #[test]
 #[should_panic(expected = "the sale is payable")]
@@ -24,4 +30,66 @@ fn grant_under_a_fast_office_clock_withholds_no_payout() {
     });
     assert_eq!(control, 300, "control");
     assert_eq!(payable_minor, 300, "the sale is payable");
+}
+
+/// The car takes 10 of 30 kWh. Only in the control does the close leave the charger.
+#[test]
+#[should_panic(expected = "the member pays for at most the delivered energy")]
+fn open_session_of_a_destroyed_charger_is_not_billed_in_full() {
+    let [control, spent_wh] = [true, false].map(|is_close_carried| {
+        let mut cooperative = create_cooperative();
+        let sequence = cooperative.start_session(0, 5, 30_000);
+        cooperative.spread_updates();
+        cooperative.close_session(5, sequence, 10_000);
+        is_close_carried.then(|| cooperative.spread_updates());
+        retire_charger(&mut cooperative);
+        cooperative.get_statement(0, None).balance.spent_wh
+    });
+    assert_eq!(control, 10_000, "control");
+    assert!(spent_wh <= 10_000, "the member pays for at most the delivered energy");
+}
+
+#[test]
+#[should_panic(expected = "the new host has the sale")]
+fn sale_in_the_minute_after_an_import_without_a_position_is_paid_to_the_new_host() {
+    let [control, payouts_minor] = [90, 30].map(|delay_s| {
+        let mut cooperative = create_cooperative();
+        cooperative.advance_time(3_605 - cooperative.advance_time(0) % 60);
+        cooperative.call(ImportChargers(build_file("charger_id,payee\nC5,Inn")));
+        // `start_session` advances the time by 60 s before the sale.
+        cooperative.advance_time(delay_s - 60);
+        cooperative.start_session(0, 5, 5_000);
+        cooperative.advance_time(3_600);
+        cooperative.spread_updates();
+        close_period(&cooperative)
+    });
+    assert_eq!(control, [0, 150], "control");
+    assert_eq!(payouts_minor, [0, 150], "the new host has the sale");
+}
+
+/// The leaver has credit at C0, and an advance at C5. Only in the control is C5 reachable before the refund.
+#[test]
+#[should_panic(expected = "the cooperative refunds no spent credit")]
+fn advance_that_arrives_after_the_closure_of_its_account_is_no_loss() {
+    let [control, losses_minor] = [6, 5].map(|reachable_count| {
+        let mut cooperative = Cooperative::new(1);
+        cooperative.buy_credit(0, ChargerId(0), "A", "20.00");
+        let chargers = Vec::new();
+        cooperative.call(SignAllowances { cap_wh: 200_000, driver_limit_wh: None, reserve_percent: None, chargers });
+        cooperative.spread_updates();
+        cooperative.charge_car(0, 5, 5_000);
+        close_account(&cooperative);
+        for _ in 0..3 {
+            cooperative.advance_time(DAY_S);
+            cooperative.spread_updates_among(0..reachable_count);
+        }
+        if cooperative.try_call(build_refund()).is_ok() {
+            let ids = cooperative.call(ListPayables).iter().map(|row| row.id).collect();
+            cooperative.call(MarkPaid { ids, reference: "ORDER".into() });
+        }
+        cooperative.spread_updates();
+        cooperative.get_balances_minor([Account::Losses])
+    });
+    assert_eq!(control, [0], "control");
+    assert_eq!(losses_minor, [0], "the cooperative refunds no spent credit");
 }

@@ -6,13 +6,18 @@ use std::sync::atomic::Ordering;
 
 use cowbridge_office_service::accounts::{Block, CloseAccount};
 use cowbridge_office_service::backup::SetMirror;
+use cowbridge_office_service::bank::{FindBankAccount, SetBankAccount};
 use cowbridge_office_service::money::{ChargeBack, RefundAccount, RefundPayment};
 use cowbridge_office_service::restore::Resume;
+use cowbridge_protocol::ChargerId;
+use cowbridge_treasury::banking::BankAccount;
 use cowbridge_treasury::{Account, DAY_S};
+use serde_json::json;
 
 use crate::cooperative::Cooperative;
 use crate::host_changes::{close_period, correct_host, create_cooperative, set_host};
-use crate::lost_decisions::{finish_restore, release_all_payments};
+use crate::lost_decisions::{finish_restore, get_host, release_all_payments};
+use crate::lost_grants::{deliver_after_backup, return_grants};
 use crate::lost_refunds::lose_refund;
 use crate::phones::{collect_wh, create_bakery, get_account, set_limit};
 
@@ -161,4 +166,61 @@ fn lost_host_change_of_release_0_4_0_raises_an_alarm_before_it_is_imported_again
     });
     assert!(control, "control");
     assert!(has_alarm, "the returned record raises the alarm");
+}
+
+/// The treasurer releases the held payment. In the control, its first grant has returned by then.
+#[test]
+#[should_panic(expected = "the payment is granted once")]
+fn payment_whose_grant_is_lost_without_a_mirror_is_not_granted_again() {
+    let [control, credit_minor] = [true, false].map(|is_grant_returned| {
+        let mut cooperative = deliver_after_backup();
+        cooperative.restore_on_new_machine();
+        is_grant_returned.then(|| return_grants(&mut cooperative));
+        cooperative.import_payments("A,M0,4.00");
+        finish_restore(&cooperative);
+        _ = cooperative.try_collect(0, ChargerId(0));
+        return_grants(&mut cooperative);
+        cooperative.call(Resume::default());
+        cooperative.get_balances_minor([Account::PrepaidCredit])
+    });
+    assert_eq!(control, [-400], "control");
+    assert_eq!(credit_minor, [-400], "the payment is granted once");
+}
+
+#[test]
+#[should_panic(expected = "the blocked phone buys nothing")]
+fn block_survives_a_restore_without_a_mirror() {
+    let [control, has_bought] = [true, false].map(|is_block_in_backup| {
+        let mut cooperative = create_cooperative();
+        cooperative.back_up_office();
+        cooperative.call(Block { member: "M0".into() });
+        is_block_in_backup.then(|| cooperative.back_up_office());
+        cooperative.restore_office("office", &["backup"]);
+        cooperative.spread_updates();
+        finish_restore(&cooperative);
+        cooperative.spread_updates();
+        cooperative.plug_in(0, 5, 1_000).is_some()
+    });
+    assert!(!control, "control");
+    assert!(!has_bought, "the blocked phone buys nothing");
+}
+
+#[test]
+#[should_panic(expected = "the host has the new account")]
+fn changed_bank_account_survives_a_restore_without_a_mirror() {
+    let account: BankAccount =
+        serde_json::from_value(json!({"iban": "CH5604835012345678009", "town": "Town"})).unwrap();
+    let [control, is_current] = [true, false].map(|is_change_in_backup| {
+        let mut cooperative = crate::lost_decisions::create_cooperative();
+        cooperative.back_up_office();
+        cooperative.call(SetBankAccount { holder: get_host(), account: account.clone() });
+        is_change_in_backup.then(|| cooperative.back_up_office());
+        cooperative.spread_updates();
+        cooperative.restore_office("office", &["backup"]);
+        cooperative.spread_updates();
+        finish_restore(&cooperative);
+        cooperative.call(FindBankAccount(get_host())).unwrap().iban == account.iban
+    });
+    assert!(control, "control");
+    assert!(is_current, "the host has the new account");
 }

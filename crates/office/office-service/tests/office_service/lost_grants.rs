@@ -21,7 +21,7 @@ use crate::lost_payments::list_alarm_kinds;
 use crate::recovery::lose_first_of_two_grants;
 
 /// Backs up, and delivers M0's payment A of 4.00. Its grant reaches the chargers, and not M0's phone.
-fn deliver_after_backup() -> Cooperative {
+pub fn deliver_after_backup() -> Cooperative {
     let mut cooperative = Cooperative::new(2);
     cooperative.try_collect(0, ChargerId(0)).unwrap();
     cooperative.back_up_office();
@@ -43,7 +43,7 @@ fn deliver_recent_payment_of_backup() -> Cooperative {
 }
 
 /// Lets the lost grants come back.
-fn return_grants(cooperative: &mut Cooperative) {
+pub fn return_grants(cooperative: &mut Cooperative) {
     (0..2).for_each(|_| _ = cooperative.spread_updates());
 }
 

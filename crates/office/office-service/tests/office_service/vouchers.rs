@@ -464,3 +464,24 @@ fn make_good_reaches_a_guest_who_is_never_online() {
     assert_eq!(cooperative.get_balances_minor([UncollectedCredit, PrepaidCredit]), [0, -400]);
     assert_eq!(cooperative.plug_in(GUEST, 5, 50_000).unwrap().paid_wh, 10_000);
 }
+
+/// An open bug. Remove `should_panic` together with it.
+#[test]
+#[should_panic(expected = "the stolen voucher buys nothing")]
+fn batch_whose_record_a_restore_has_lost_can_be_blocked() {
+    let [control, has_bought] = [true, false].map(|is_batch_carried| {
+        let mut cooperative = create_cooperative();
+        cooperative.back_up_office();
+        let (batch, links) = issue_batch(&cooperative, 2);
+        is_batch_carried.then(|| cooperative.spread_updates());
+        cooperative.restore_on_new_machine();
+        (0..2).for_each(|_| _ = cooperative.spread_updates());
+        finish_restore(&cooperative);
+        _ = cooperative.try_call(build_decision(&batch, "1-2", Block));
+        cooperative.spread_updates();
+        redeem_voucher(&mut cooperative, GUEST, &links[0]);
+        cooperative.plug_in(GUEST, 5, 1_000).is_some()
+    });
+    assert!(!control, "control");
+    assert!(!has_bought, "the stolen voucher buys nothing");
+}

@@ -16,6 +16,23 @@ fn loads_what_it_wrote_and_removes_stale_optional_files() {
     }
 }
 
+/// An open bug: `123,123` is taken for one number. Remove `should_panic` together with it.
+#[test]
+#[should_panic(expected = "three-digit lengths are loaded")]
+fn loads_log_ends_whose_lengths_all_have_three_digits() {
+    let [control, error] = [12, 123].map(|length| {
+        let (directory, (scenario, mut record)) = (tempfile::tempdir().unwrap(), build_run());
+        for end in &mut record.log_ends {
+            [end.final_length, end.held_length, end.applied_length, end.certified_length] = [length; 4];
+            end.final_hash = Some([0xab; 32]);
+        }
+        record.write(directory.path(), &scenario).unwrap();
+        RunRecord::load(directory.path(), &scenario).err().map(|error| error.to_string())
+    });
+    assert_eq!(control, None, "control");
+    assert_eq!(error, None, "three-digit lengths are loaded");
+}
+
 #[test]
 fn writes_the_documented_columns() {
     let (directory, (scenario, record)) = (tempfile::tempdir().unwrap(), build_run());

@@ -91,7 +91,7 @@ fn double_vote_convicts_everywhere_however_far_the_echo_leads() {
 }
 
 /// Charger 0 first holds `branches[0]`. The Byzantine validator echoes it, and then `branches[1]`.
-fn echo_both_branches(branches: [&Branch; 2], padding_section_count: u32) -> Fixture {
+pub fn echo_both_branches(branches: [&Branch; 2], padding_section_count: u32) -> Fixture {
     let mut fixture = Fixture::new(&branches[..1], padding_section_count);
     for (branch, is_explicit) in branches.into_iter().zip([false, true]) {
         let claims = [(VotePhase::Echoed, branch.get_claim(branch.get_length()))];

@@ -3,6 +3,7 @@
 use std::io;
 
 use cowbridge_harness::Cooperative;
+use cowbridge_office::{ChargerLifecycle, LateSales};
 use cowbridge_phone::Phone;
 use cowbridge_protocol::{ChargerId, DriverId};
 use cowbridge_storage::{Disk, FileReader, MemoryDisk};
@@ -117,4 +118,25 @@ fn entries_of_a_receipt_displace_the_relay_cache() {
     disk.lose_unsynced(0);
     open_payer(&mut cooperative, &disk, 1_000_000);
     crate::receipted_entries::assert_payer_delivers(cooperative, &receipt);
+}
+
+/// An open bug. Remove `should_panic` together with it. The payer visits the other chargers and the office.
+#[test]
+#[should_panic(expected = "the office learns of the receipted sale")]
+fn sale_to_a_full_phone_survives_the_destruction_of_its_charger() {
+    let [control, is_known] = [1_000_000, RECEIPT_BYTES].map(|free_bytes| {
+        let mut cooperative = create_cut_off_seller();
+        let disk = cooperative.phone_disks[PAYER].clone();
+        open_payer(&mut cooperative, &disk, free_bytes);
+        cooperative.plug_in(PAYER, SELLER, 1_000, usize::MAX).outcome.sale.unwrap().unwrap();
+        open_payer(&mut cooperative, &disk, 1_000_000);
+        std::mem::swap(&mut cooperative.courier, &mut cooperative.phones[PAYER]);
+        crate::successor_logs::run_days(&mut cooperative, 1, &[0, 1, 2]);
+        ChargerLifecycle::new(&mut cooperative.office).retire_charger(SELLER, cooperative.time).unwrap();
+        crate::successor_logs::run_days(&mut cooperative, 3, &[0, 1, 2]);
+        cooperative.machines[0].list_final_payments(SELLER).iter().any(|payment| payment.1 == PAYER)
+            || !LateSales::new(&mut cooperative.office).list_late_entries().unwrap().sales.is_empty()
+    });
+    assert!(control, "control");
+    assert!(is_known, "the office learns of the receipted sale");
 }

@@ -5,7 +5,7 @@ use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, derive_key};
 use cowbridge_protocol::{Accusation, ChargerId, SectionDraft, SegmentWriter, Statement, StatementDraft, VotePhase};
 
-use crate::double_votes::{FORKING_ORIGIN, FOUNDING, attest_echo, create_branch, describe_log};
+use crate::double_votes::{FORKING_ORIGIN, FOUNDING, attest_echo, create_branch, describe_log, echo_both_branches};
 use crate::wide_quorum_sets::{CHARGER_COUNT, SILENT, count_members, create_cooperative, run_day};
 
 #[test]
@@ -65,4 +65,15 @@ fn true_accusation_convicts_between_false_ones() {
     });
     assert!(control, "control");
     assert!(is_convicted, "false accusations end no true search");
+}
+
+#[test]
+#[should_panic(expected = "distant claims convict")]
+fn double_vote_whose_claims_are_over_65_536_entries_apart_convicts() {
+    let [control, convictions] = [1_100, 66_000].map(|distance| {
+        let (long, short) = (create_branch(FORKING_ORIGIN, 0, distance), create_branch(FORKING_ORIGIN, 1, 0));
+        echo_both_branches([&short, &long], 0).list_convictions()
+    });
+    assert_eq!(control, [true; 3], "control");
+    assert_ne!(convictions, [false; 3], "distant claims convict");
 }

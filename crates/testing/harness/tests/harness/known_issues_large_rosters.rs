@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use cowbridge_fba::{EchoRule, PlanId, QuorumSet};
-use cowbridge_harness::{Cooperative, Founding, Machine};
+use cowbridge_harness::{Branch, Cooperative, Founding, Machine};
 use cowbridge_node::{AccountReporter, ReportPurpose, ValleyState};
 use cowbridge_phone::Phone;
 use cowbridge_protocol::{ChargerId, Claim, DriverId, ListedItem, ListedKind, Scope, TransferList};
@@ -17,6 +17,7 @@ use crate::certificates::{self, DISTANT, list_chargers};
 use crate::distant_valleys::{self, LARGE};
 use crate::regional::set_quorum_set;
 use crate::requested_statements::require_charger;
+use crate::valley_snapshots::get_valley;
 
 const DAY_S: i64 = 86_400;
 const DRIVER: DriverId = DriverId(0);
@@ -135,4 +136,26 @@ fn answer_to_a_wallet_scans_only_the_logs_of_its_driver() {
     });
     assert!(control <= 13, "control");
     assert!(scanned_log_count <= 13, "the work of an answer does not follow the roster: {scanned_log_count} logs");
+}
+
+/// Charger 0 is the only validator, and each other log of its valley has one entry.
+#[test]
+#[should_panic(expected = "a large valley gets a checkpoint")]
+fn valley_with_over_2_048_logs_gets_a_checkpoint() {
+    static LARGE_VALLEY: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[2_050]));
+    let [control, has_checkpoint] = [2_000, 2_049].map(|log_count| {
+        let (identity, validators) = (LARGE_VALLEY.derive_identity(SELLER), QuorumSet::new_flat(1, [SELLER]));
+        let mut machine = Machine::provision(&LARGE_VALLEY.network, &identity, validators);
+        let node = machine.charger.get_node_mut();
+        for log in ChargerId::range(1..log_count + 1) {
+            let mut branch = Branch::new(&LARGE_VALLEY, log);
+            branch.append_filler(1, 0);
+            node.receive_segments(&branch.encode()).unwrap();
+        }
+        node.commit(0).unwrap();
+        assert_eq!(node.get_replica().get_final_length(ChargerId(log_count)), 1, "log_count={log_count}");
+        node.draft_checkpoint(get_valley(SELLER), 1).is_some()
+    });
+    assert!(control, "control");
+    assert!(has_checkpoint, "a large valley gets a checkpoint");
 }

@@ -4,9 +4,14 @@
 use std::sync::LazyLock;
 
 use cowbridge_charger::BlockingContact;
-use cowbridge_harness::{Cooperative, Founding, OPENING_WH, complete_contact};
+use cowbridge_harness::{Cooperative, Founding, OPENING_WH, ScriptedCharger, complete_contact, derive_key};
+use cowbridge_ledger::Citations;
 use cowbridge_phone::PhoneContact;
-use cowbridge_protocol::{ChargerId, DriverId};
+use cowbridge_protocol::{ChargerId, DriverId, Receipt, ReceiptTerms};
+use cowbridge_sync::{AccountReport, Message, ReceiptStatus};
+
+use crate::ledger_keys::can_decrypt;
+use crate::misled_wallets::{build_offer, visit_tampered_charger};
 
 const DAY_S: i64 = 86_400;
 const DRIVER: DriverId = DriverId(0);
@@ -64,4 +69,40 @@ fn wallet_does_not_count_a_payment_that_was_never_written() {
     });
     assert_eq!(control, 0, "control");
     assert_eq!(difference_wh, 0, "the wallet counts only written payments");
+}
+
+/// Only entry 0 of log 3 exists, and it is the sale of another driver.
+#[test]
+#[should_panic(expected = "a false receipt is not final")]
+fn false_receipt_with_the_number_of_a_final_entry_is_not_shown_as_final() {
+    let [control, status] = [1_000, 0].map(|sequence| {
+        let (mut cooperative, charger) = (Cooperative::default(), ChargerId(3));
+        cooperative.buy_energy(DriverId(1), charger, 1_000).unwrap();
+        cooperative.converge();
+        cooperative.plug_in(DRIVER, ChargerId(0), 0, usize::MAX);
+        let terms =
+            ReceiptTerms { charger, sequence, entry_hash: [1; 32], driver: DRIVER, paid_wh: 1_000, advanced_wh: 0 };
+        let receipt = Receipt::sign(cooperative.founding.get_network(), &derive_key("charger", charger.0), terms);
+        visit_tampered_charger(&mut cooperative, 1_000, &[Message::Offer(build_offer()), Message::Receipt(receipt)]);
+        let report = Message::AccountReport(AccountReport::default().into());
+        let statuses = Message::ReceiptStatuses(vec![ReceiptStatus::Final]);
+        let (plug_in, phone) = (cooperative.plan_plug_in(0), &mut cooperative.phones[DRIVER]);
+        let (mut liar, _) = ScriptedCharger::connect(cooperative.founding, charger, phone, plug_in).unwrap();
+        liar.exchange(phone, &[Message::Offer(build_offer()), report, statuses]).unwrap();
+        liar.skip_ledger(phone);
+        phone.list_receipts().unwrap()[0].status
+    });
+    assert_eq!(control, ReceiptStatus::Pending, "control");
+    assert_ne!(status, ReceiptStatus::Final, "a false receipt is not final");
+}
+
+#[test]
+#[should_panic(expected = "the key of a charger opens no unrelated valley")]
+fn charger_cannot_decrypt_the_sales_of_a_valley_that_it_does_not_validate() {
+    static TWO_VALLEYS: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[4, 1]));
+    let mut cooperative = Cooperative::new(&TWO_VALLEYS);
+    let receipt = cooperative.buy_energy(DRIVER, ChargerId(0), 1_000).unwrap();
+    let [control, is_readable] = [ChargerId(1), TAMPERED].map(|reader| can_decrypt(&cooperative, reader, &receipt));
+    assert!(control, "control");
+    assert!(!is_readable, "the key of a charger opens no unrelated valley");
 }

@@ -39,6 +39,7 @@ mod known_issues_agreement;
 mod known_issues_double_votes;
 mod known_issues_large_rosters;
 mod known_issues_snapshots;
+mod known_issues_stalls;
 mod known_issues_storage;
 mod known_issues_tampering;
 mod known_issues_vouchers;

@@ -25,13 +25,13 @@ fn create_cooperative() -> Cooperative {
 }
 
 /// Returns the answers of driver 0's phone to `messages`. The link is cut after them.
-fn visit_tampered_charger(cooperative: &mut Cooperative, requested_wh: u32, messages: &[Message]) -> Vec<Message> {
+pub fn visit_tampered_charger(cooperative: &mut Cooperative, requested_wh: u32, messages: &[Message]) -> Vec<Message> {
     let (plug_in, phone) = (cooperative.plan_plug_in(requested_wh), &mut cooperative.phones[0]);
     let (mut charger, _) = ScriptedCharger::connect(cooperative.founding, ChargerId(3), phone, plug_in).unwrap();
     charger.exchange(phone, messages).unwrap()
 }
 
-fn build_offer() -> Offer {
+pub fn build_offer() -> Offer {
     Offer { escrow_wh: OPENING_WH, ..Offer::default() }
 }
 

@@ -16,7 +16,7 @@ use crate::automatic_plans::{DAY_S, create_cooperative, plan_validators};
 use crate::liveness::{create_small_set, open_office, restart_office};
 
 /// Each day sells at the first of `reachable`, lets them gossip, and runs the office's duties except planning.
-fn run_days(cooperative: &mut Cooperative, day_count: usize, reachable: &[u32]) {
+pub fn run_days(cooperative: &mut Cooperative, day_count: usize, reachable: &[u32]) {
     let chargers = Vec::from_iter(reachable.iter().copied().map(ChargerId));
     for _ in 0..day_count {
         cooperative.time += DAY_S;
@@ -32,7 +32,7 @@ fn run_days(cooperative: &mut Cooperative, day_count: usize, reachable: &[u32]) 
     }
 }
 
-fn publish_plan(cooperative: &mut Cooperative, valley: &str, threshold: u32, validators: &[u32]) {
+pub fn publish_plan(cooperative: &mut Cooperative, valley: &str, threshold: u32, validators: &[u32]) {
     let set = QuorumSet::new_flat(threshold, validators.iter().copied().map(ChargerId));
     let plans = ValidatorSets::new(&cooperative.office).draft_plans(&[(valley, &set)].into(), true).unwrap();
     PlanPublisher::new(&mut cooperative.office).publish_plans(plans, cooperative.time).unwrap();
@@ -42,7 +42,7 @@ fn set_retiring_chargers(cooperative: &mut Cooperative, chargers: Range<u32>) {
     Replacements::new(&mut cooperative.office).set_retiring_chargers(ChargerId::range(chargers).collect());
 }
 
-fn retire_charger(cooperative: &mut Cooperative, charger: u32) {
+pub fn retire_charger(cooperative: &mut Cooperative, charger: u32) {
     ChargerLifecycle::new(&mut cooperative.office).retire_charger(ChargerId(charger), cooperative.time).unwrap();
 }
 

@@ -326,6 +326,19 @@ fn phone_follows_only_the_newest_publication_of_the_office_within_the_limits() {
     }
 }
 
+/// An open bug. Remove `should_panic` together with it.
+#[test]
+#[should_panic(expected = "three architectures fit into one publication")]
+fn office_publishes_a_file_of_14_mb_for_each_of_three_architectures() {
+    let mut cooperative = Cooperative::default();
+    let files = [1, 2, 3].map(|major| create_release(major, 14_000_000));
+    let [control, is_published] = [2, 3].map(|file_count| {
+        ReleasePublisher::new(&mut cooperative.office).publish_files(&files[..file_count], 100, 0).is_ok()
+    });
+    assert!(control, "control");
+    assert!(is_published, "three architectures fit into one publication");
+}
+
 #[test]
 fn office_publishes_up_to_the_limits() {
     let mut cooperative = Cooperative::default();

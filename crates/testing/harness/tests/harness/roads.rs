@@ -15,10 +15,10 @@ use crate::automatic_plans::{DAY_S, create_cooperative, is_review_due, plan_vali
 /// Only valley-0 can fill a set of 69.
 static LARGE: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[69, 3]));
 static SMALL: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[6, 4]));
-static ROLLOUT: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[8, 4]).defer_first_plans());
+pub static ROLLOUT: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[8, 4]).defer_first_plans());
 
 /// Declares a road that cuts off valley-1.
-fn declare_road(cooperative: &mut Cooperative, closed_days: Option<Range<i64>>, min_tolerance: Option<u8>) {
+pub fn declare_road(cooperative: &mut Cooperative, closed_days: Option<Range<i64>>, min_tolerance: Option<u8>) {
     let season = closed_days.map(|days| Season {
         closing_time: days.start * DAY_S,
         opening_time: days.end * DAY_S,
@@ -36,7 +36,7 @@ fn list_tolerances(cooperative: &Cooperative) -> Vec<usize> {
     ValidatorSets::new(&cooperative.office).list_validators().iter().map(|row| row.byzantine_tolerance).collect()
 }
 
-fn is_log_final(cooperative: &Cooperative, log: u32) -> bool {
+pub fn is_log_final(cooperative: &Cooperative, log: u32) -> bool {
     let (log, replica) = (ChargerId(log), cooperative.machines[log as usize].get_node().get_replica());
     replica.get_final_length(log) == replica.get_held_length(log)
 }

@@ -116,7 +116,7 @@ fn charger_sells_after_every_copy_of_a_cited_record_is_lost() {
 }
 
 /// Pays 1 Wh through a new channel, and takes no energy. Returns whether the seller has admitted the payment.
-fn run_empty_session(cooperative: &mut Cooperative, driver: DriverId) -> bool {
+pub fn run_empty_session(cooperative: &mut Cooperative, driver: DriverId) -> bool {
     let (founding, charger) = (cooperative.founding, &mut cooperative.machines[SELLER].charger);
     let mut phone = ScriptedPhone::connect(founding, charger, DEFAULT_WINDOW_BYTES, cooperative.time).unwrap();
     let mut answer = phone.exchange(charger, &[phone.build_customer(driver, false)]).unwrap().pop();

@@ -193,6 +193,28 @@ fn advance_counts_the_credit_and_the_debts_in_followed_valleys() {
     assert_eq!(buy_advance(DriverId(1)), Err(Refusal::NoEscrow));
 }
 
+/// An open bug. Remove `should_panic` together with it.
+#[test]
+#[should_panic(expected = "a distant debt counts towards the driver's limit")]
+fn advance_counts_a_debt_in_a_distant_log() {
+    let [control, advanced_wh] = [false, true].map(|is_distant| {
+        let (mut cooperative, chargers) = (create_cooperative(), Vec::from_iter(ChargerId::range(0..7)));
+        if is_distant {
+            get_follower(&mut cooperative).force_valley_state(SOURCE_VALLEY, Some(ValleyState::Certified));
+            get_follower(&mut cooperative).set_max_near_log_count(0);
+        }
+        let caps_wh = BTreeMap::from_iter(chargers.iter().map(|&charger| (charger, 90_000)));
+        AllowanceIssuer::new(&mut cooperative.office).sign_allowances(&caps_wh, 20_000, 0).unwrap();
+        cooperative.send_courier_to_office();
+        cooperative.gossip_among(&chargers);
+        assert_eq!(cooperative.buy_energy(DRIVER, SOURCE, OPENING_WH + 15_000).unwrap().terms.advanced_wh, 15_000);
+        cooperative.certify_among(&chargers);
+        cooperative.buy_energy(DRIVER, FOLLOWER, 2 * OPENING_WH).unwrap().terms.advanced_wh
+    });
+    assert_eq!(control, 5_000, "control");
+    assert!(advanced_wh <= 5_000, "a distant debt counts towards the driver's limit");
+}
+
 #[test]
 fn transfer_from_a_distant_log_repays_a_debt_in_a_followed_one() {
     // The later entries make the follower merge the amount into its totals.

@@ -135,6 +135,13 @@ fn required_charger_replaces_a_silent_validator_within_the_drain() {
     check_seeds(&[92_058], |seed| draw_distant_replay(seed, true));
 }
 
+/// An open bug, not traced. An owner who requires a follower lacks the last entry.
+#[test]
+#[should_panic(expected = "sequence=11 of log=14 was final")]
+fn required_charger_applies_the_valley_of_a_last_entry() {
+    check_seeds(&[92_127], |seed| draw_distant_replay(seed, true));
+}
+
 /// The charger holds the valley of a false receipt as certified until the end.
 #[test]
 fn invalid_entry_of_a_distant_valley_convicts_everywhere() {

@@ -103,6 +103,13 @@ fn promises_hold_while_changes_of_plan_promote_followed_valleys() {
     check_seeds(&Vec::from_iter(read_seeds(40..80)), |seed| limit_applied_logs(draw_regional_replay(seed)));
 }
 
+/// An open bug of the check: the last entry of a destroyed charger arrives after its retirement.
+#[test]
+#[should_panic(expected = "charger_id=C05 sequence=7 paid_wh=4500 is not in ledger.csv")]
+fn check_takes_no_late_sale_for_a_lost_receipt() {
+    check_seeds(&[310_136], draw_regional_replay);
+}
+
 /// Contacts at which a charger whose statements were requested did not apply some valley.
 static REQUESTED_CONTACT_COUNT: AtomicUsize = AtomicUsize::new(0);
 /// By seed. The replay's scoped threads would lose the message of a panic.
