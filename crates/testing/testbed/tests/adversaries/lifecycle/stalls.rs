@@ -83,6 +83,29 @@ fn logs_continue_after_a_plan_has_named_a_validator_whose_retirement_is_lost() {
     ]);
 }
 
+/// An open bug. Remove `should_panic` together with it. The restored office retires a validator of the lost plan.
+#[test]
+#[should_panic(expected = "a lost plan stalls no log")]
+fn logs_converge_without_an_abandonment_after_a_restore_has_lost_a_plan() {
+    let [control, error] = [false, true].map(|is_restored| {
+        let mut actions = vec![build_full_tour(), Action::BackUpOffice, build_plan(), build_trip_from_office(RETIRED)];
+        actions.extend(is_restored.then_some(Action::RestoreOffice));
+        actions.extend([Action::Retire(RETIRED), Action::Gossip { route: vec![Party::Office], tour_count: 2 }]);
+        let script = Script {
+            is_regional: true,
+            is_rollout: false,
+            follows_valleys: false,
+            small_disk_chargers: Vec::new(),
+            actions,
+            drain_route: list_honest_parties(),
+        };
+        run_script(&script).err().map(|error| error.to_string())
+    });
+    assert_eq!(control, None, "control");
+    assert!(error.as_ref().is_none_or(|message| message.contains("log=4 stalls")), "error={error:?}");
+    assert_eq!(error, None, "a lost plan stalls no log");
+}
+
 /// Seed 98797. Three validators fetch the twin's branch again, and no statement is left that names the final one.
 #[test]
 fn abandonment_ends_the_wait_for_a_quorum_that_has_lost_its_data() {
