@@ -34,7 +34,7 @@ Each of these is in the [known issues](../../../README.md#known-issues), and no 
 | A thief locks the owner out with the recovery code on the phone | A browser test. The office cannot tell the two apart |
 | A tampered charger logs another rate or date for the payment of a wallet of 0.5.0 | That wallet under a tariff. Only the form without tariffs has a test |
 | A charger without a clock battery dates sales by its last known time | A case with one member and a long power cut |
-| Items that testers saw only once, such as a renamed host's lost bank account | A reproduction |
+| A voucher under a slow charger clock reprices an earlier session | A grant that the log of that charger has not cited |
 
 ## One form has a test, and these have none
 
