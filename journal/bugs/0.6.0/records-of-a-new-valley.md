@@ -17,4 +17,6 @@
 
 **Cost.** A charger that has pruned or started from a snapshot under 0.5.0 fetches the records since its enrolment once; by estimate, that is 60 MB per year of the full region. So does one that loses its data before its valley has a complete snapshot. Validators fetch them once more after the activation, and exceed their disk budget by that much until the next snapshot. Pruned validators of 0.5.0 and of this release disagree on a first snapshot from which the former omit a live record; it is certified once a quorum is upgraded.
 
+**Regressions.** An [idle valley](idle-valley-undoes-pruning.md) ended pruning, and the upgrade [delays vouchers](upgrade-refuses-vouchers.md).
+
 **Options that failed.** Letting every valley without a snapshot stop pruning: one enrolled charger that is never installed would fill its neighbours' disks. Reselecting before the activation: mixed validators would certify nothing.

@@ -302,7 +302,8 @@ impl Node {
     /// requires it. Returns whether more steps remain.
     pub fn run_compaction_step(&mut self, max_bytes: usize, time: i64) -> Result<bool, NodeError> {
         let convictions = self.evidence.get_convictions();
-        Ok(self.store.run_compaction_step(&mut self.replica, convictions, max_bytes, time)? || self.schedule_cleaning())
+        Ok(self.store.run_compaction_step(&mut self.replica, convictions, max_bytes, time)?
+            || self.schedule_cleaning(time))
     }
 
     /// Verifies the digests of the committee with index `next_committee`, checks some of the entries that they make

@@ -17,14 +17,16 @@ impl Node {
     }
 
     /// Begins a pass over the archive, if one is due. Returns whether it has.
-    pub(super) fn schedule_cleaning(&mut self) -> bool {
+    pub(super) fn schedule_cleaning(&mut self, time: i64) -> bool {
         let Some(files) = self.store.select_obsolete_files(&self.replica) else { return false };
-        let limits = self.replica.read_backup_watermark().map(|watermark| self.compute_pruning_limits(&watermark));
+        let round = self.replica.get_directory().get_roster().compute_round(self.estimate_true_time(time));
+        let limits =
+            self.replica.read_backup_watermark().map(|watermark| self.compute_pruning_limits(&watermark, round));
         self.store.schedule_cleaning(files, limits.unwrap_or_default(), &self.replica);
         true
     }
 
-    fn compute_pruning_limits(&self, watermark: &BackupWatermark) -> PruningLimits {
+    fn compute_pruning_limits(&self, watermark: &BackupWatermark, round: u32) -> PruningLimits {
         let (replica, mut lengths) = (&self.replica, vec![0; self.replica.list_logs().len()]);
         let (valleys, mut applied_valleys) = (replica.get_directory().get_valleys(), Vec::new());
         let backed_up = RecordSet::from_iter(watermark.records.iter().filter(|run| !run.is_empty()).cloned());
@@ -37,7 +39,8 @@ impl Node {
             let snapshot =
                 if is_applied { replica.find_base_snapshot(index) } else { replica.find_certified_snapshot(index) };
             let is_validated = is_applied && is_snapshot_builder(index, &self.consensus, replica, &self.store);
-            if let Some(end) = replica.find_prunable_record_end(index, is_validated) {
+            let requires_complete = is_validated && replica.expects_complete_snapshot(index, round);
+            if let Some(end) = replica.find_prunable_record_end(index, requires_complete) {
                 record_end = record_end.min(end);
                 has_active_base |= snapshot.is_some();
             }

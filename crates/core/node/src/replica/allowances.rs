@@ -166,7 +166,7 @@ impl<'a> RecordLookup<'a> {
         (has_top_up || is_indexed && !self.replica.has_unavailable_record_after(record)).then_some(has_top_up)
     }
 
-    /// Returns whether a snapshot has spared the node a record after `record` that may concern its charger.
+    /// Returns whether a snapshot has spared the node a record after `record` that may block a voucher of its charger.
     pub fn has_skipped_record_after(self, record: RecordNumber) -> bool {
         let (awaited, pages) = (self.replica.collect_awaited_records(), &self.get_indexes().pages);
         let is_unindexed = |number: RecordNumber| {

@@ -65,14 +65,21 @@ impl Replica {
 
     /// Returns the sparse records that may concern this charger. It requests them.
     pub(super) fn collect_unavailable_records(&self) -> RecordSet {
-        let accounted = self.find_own_valley().map(|valley| self.collect_accounted_records(valley, true));
+        self.collect_unaccounted_records(true)
+    }
+
+    /// Returns the unexamined records that the own valley's snapshot does not cover. With `requires_complete`, only a
+    /// complete snapshot counts.
+    fn collect_unaccounted_records(&self, requires_complete: bool) -> RecordSet {
+        let accounted = self.find_own_valley().map(|valley| self.collect_accounted_records(valley, requires_complete));
         subtract_records(&self.collect_unexamined_records(), &accounted.unwrap_or_default())
     }
 
-    /// Like [`Self::collect_unavailable_records`], with those that wait for the own valley's snapshot.
+    /// Returns the sparse records that may block a voucher of this charger. Release 0.5.0 omitted a block from a snapshot
+    /// only if another valley's snapshot had made it sparse, so every snapshot of the only valley lists all blocks.
     pub(super) fn collect_awaited_records(&self) -> RecordSet {
         match self.find_own_valley().and_then(|valley| self.find_base_snapshot(valley)) {
-            Some(_) => self.collect_unavailable_records(),
+            Some(_) => self.collect_unaccounted_records(self.directory.get_valleys().list_valleys().len() > 1),
             None => self.collect_unexamined_records(),
         }
     }

@@ -211,6 +211,51 @@ fn first_snapshot_after_the_activation_is_selected_from_all_records() {
 }
 
 #[test]
+fn incomplete_snapshot_of_the_only_valley_decides_on_vouchers_without_the_office() {
+    static FOUNDING: LazyLock<Founding> =
+        LazyLock::new(|| Founding::from_valley_sizes(&[4]).with_format(LedgerFormat::VERSION_4));
+    let (mut cooperative, charger) = (Cooperative::new(&FOUNDING), ChargerId(3));
+    let tickets = issue_vouchers(&mut cooperative, charger);
+    let dead_record = add_dead_records(&mut cooperative);
+    add_dead_records(&mut cooperative);
+    certify_next_snapshot(&mut cooperative, SELLER, &VALIDATORS);
+    prune_records(&mut cooperative, &VALIDATORS, dead_record);
+
+    run_trips_without_entries(&mut cooperative, &VALIDATORS, charger, 3);
+    (0..4).for_each(|_| cooperative.gossip_among(&[SELLER, charger]));
+    let replica = get_replica(&cooperative, charger);
+    assert!(replica.has_sparse_records() && replica.read_record(dead_record).is_none());
+    assert_vouchers(&mut cooperative, charger, &tickets);
+}
+
+#[test]
+fn validators_prune_the_records_of_an_idle_valley_and_fetch_them_when_it_sells_again() {
+    let mut grant = 0;
+    let (mut cooperative, dead_record) =
+        create_certified_history(&FOUNDINGS[0], |cooperative| grant = grant_undelivered_credit(cooperative, NEWCOMER));
+    prune_records(&mut cooperative, &VALIDATORS, dead_record);
+    FormatActivation::new(&mut cooperative.office).activate_format(true, cooperative.time).unwrap();
+    let later_grant = grant_undelivered_credit(&mut cooperative, REMOTE);
+    add_dead_records(&mut cooperative);
+    (0..4).for_each(|_| run_round(&mut cooperative, &RUNNING));
+    // Only the seller's valley sells in these five weeks.
+    certify_next_snapshot(&mut cooperative, SELLER, &VALIDATORS);
+    prune_records(&mut cooperative, &VALIDATORS, dead_record);
+    (0..4).for_each(|_| run_round(&mut cooperative, &RUNNING));
+    for id in VALIDATORS {
+        let replica = get_replica(&cooperative, id);
+        let has_records = [dead_record, grant, later_grant].map(|number| replica.read_record(number).is_some());
+        assert_eq!(has_records, [false, true, true], "id={id}");
+    }
+
+    certify_next_snapshot(&mut cooperative, REMOTE, &RUNNING);
+    run_trips_without_entries(&mut cooperative, &RUNNING, NEWCOMER, 3);
+    let replica = get_replica(&cooperative, NEWCOMER);
+    assert!(replica.has_sparse_records() && replica.read_record(grant).is_some());
+    assert!(!RecordLookup::new(replica).has_skipped_record_after(dead_record));
+}
+
+#[test]
 fn pruned_charger_reports_its_live_grants() {
     let mut grant = 0;
     let (mut cooperative, dead_record) =

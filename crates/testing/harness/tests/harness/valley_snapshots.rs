@@ -216,15 +216,15 @@ pub fn run_trips_without_entries(
     charger: ChargerId,
     trip_count: u32,
 ) {
-    let mut disk = MemoryDisk::new();
-    cooperative.courier = FOUNDING.create_phone(DriverId(DRIVER_COUNT), &disk);
+    let (founding, mut disk) = (cooperative.founding, MemoryDisk::new());
+    cooperative.courier = founding.create_phone(DriverId(DRIVER_COUNT), &disk);
     for _ in 0..trip_count {
         cooperative.gossip_among(&Vec::from_iter(sources.iter().copied().filter(|&id| id != charger)));
         cooperative.courier.save_relay(cooperative.time).unwrap();
         for file in disk.list_files().iter().filter(|file| file.contains("-segments") || *file == "relay-records") {
             disk.truncate(file, 0).unwrap();
         }
-        cooperative.courier = cowbridge_phone::Phone::open(FOUNDING.region.clone(), Box::new(disk.clone())).unwrap();
+        cooperative.courier = cowbridge_phone::Phone::open(founding.region.clone(), Box::new(disk.clone())).unwrap();
         cooperative.gossip_among(&[charger]);
     }
 }

@@ -51,6 +51,8 @@ pub(super) struct ValleyCatalog {
     pub uncovered_records: RecordSet,
     /// The node builds the valley's next snapshot.
     pub is_validated: bool,
+    /// It is validated, and its next snapshot is complete. See [`crate::Replica::expects_complete_snapshot`].
+    pub requires_complete: bool,
     /// Until this time the node requests snapshots for other chargers.
     pub relay_end_time: i64,
     /// While the node waits to start from the newest snapshot: its contacts since the last piece.
@@ -84,6 +86,7 @@ impl ValleyCatalog {
             installed_round: None,
             uncovered_records: RecordSet::new(),
             is_validated: false,
+            requires_complete: false,
             relay_end_time: i64::MIN,
             waiting_contact_count: None,
         }

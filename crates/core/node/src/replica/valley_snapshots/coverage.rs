@@ -5,9 +5,10 @@
 
 use std::ops::Range;
 
-use cowbridge_protocol::{ChargerId, FOUNDING_NUMBERS, LedgerFormat, RecordNumber, ValleyIndex};
+use cowbridge_protocol::{ChargerId, FOUNDING_NUMBERS, LedgerFormat, ROUND_MINUTES, RecordNumber, ValleyIndex};
 use cowbridge_sync::RecordSet;
 
+use super::SNAPSHOT_INTERVAL_ROUNDS;
 use crate::Replica;
 
 const COMPLETE_FORMAT: LedgerFormat = LedgerFormat::VERSION_5;
@@ -77,9 +78,13 @@ impl Replica {
             && (self.find_certified_snapshot(valley).is_some() || logs.iter().any(|&log| self.get_held_length(log) > 0))
     }
 
-    /// Returns whether the next snapshot that the node builds is complete.
-    fn builds_complete_snapshots(&self) -> bool {
+    /// Returns whether the next snapshot of `valley` is complete, and can be certified. Only a checkpoint with new entries
+    /// names a new snapshot, so a valley without an entry in the interval before `round` keeps the one that it has.
+    pub(crate) fn expects_complete_snapshot(&self, valley: ValleyIndex, round: u32) -> bool {
+        let logs = self.directory.get_valleys().get_valley(valley).logs.iter();
+        let mut entry_rounds = logs.filter_map(|&log| Some(self.get_checked_state(log)?.get_minute() / ROUND_MINUTES));
         self.directory.list_activations(COMPLETE_FORMAT).next().is_some()
+            && entry_rounds.any(|entry_round| round.saturating_sub(entry_round) < SNAPSHOT_INTERVAL_ROUNDS)
     }
 
     /// Returns the sparse records that every active valley accounts for. Only its validators need the records for a valley's
@@ -88,8 +93,7 @@ impl Replica {
         let mut waived = self.records.sparse.clone();
         for (valley, catalog) in self.list_catalogs().filter(|&(valley, _)| self.is_active_valley(valley)) {
             if catalog.is_validated || catalog.get_newest().is_some() {
-                let requires_complete = catalog.is_validated && self.builds_complete_snapshots();
-                waived = &waived & &self.collect_accounted_records(valley, requires_complete);
+                waived = &waived & &self.collect_accounted_records(valley, catalog.requires_complete);
             }
         }
         waived
@@ -104,9 +108,12 @@ impl Replica {
 
     /// Returns the number from which `valley` may need any record that the node has, or `None` if it is not active. A record
     /// that has arrived in a gap of its base is not among the live ones of that, and may still be live.
-    pub(crate) fn find_prunable_record_end(&self, valley: ValleyIndex, is_validated: bool) -> Option<RecordNumber> {
+    pub(crate) fn find_prunable_record_end(
+        &self,
+        valley: ValleyIndex,
+        requires_complete: bool,
+    ) -> Option<RecordNumber> {
         self.is_active_valley(valley).then_some(())?;
-        let requires_complete = is_validated && self.builds_complete_snapshots();
         let find_end = || {
             let base = self.open_base(valley)?;
             let covered = collect_runs(base.header.covered_records);

@@ -83,7 +83,9 @@ impl Replica {
     fn find_build(&mut self, valley: ValleyIndex, is_validated: bool, round: u32) -> Option<Job> {
         // A signer notes proposals in the catalog.
         if is_validated || self.find_catalog(valley).is_some() {
-            self.open_catalog(valley).is_validated = is_validated;
+            let requires_complete = is_validated && self.expects_complete_snapshot(valley, round);
+            let catalog = self.open_catalog(valley);
+            (catalog.is_validated, catalog.requires_complete) = (is_validated, requires_complete);
         }
         let catalog = self.find_catalog(valley).filter(|catalog| catalog.failed_round != Some(round))?;
         let unbuilt = catalog.get_newest().filter(|&newest| self.find_base_snapshot(valley) != Some(newest));
