@@ -10,7 +10,7 @@
 
 - The log states that once per block, with the offset between the signed minute and the entry's. Voters verify the signature against the logged rate and minute, so they read no clock, and a false entry convicts.
 - A wallet signs once it knows a tariff or a host's rate, and a guest's always. It then reveals no link, whatever the charger claims: it refuses a charger of an earlier release. Any other wallet signs if the clocks differ by over a day.
-- The office dates a sale by the signed minute, and withholds the payout if the rate does not fit it. An impossible signed date gives way to the charger's only if both select the same rates. If the two dates are on different sides of a handover, the office asks for a reading.
+- The office pays no more for a sale than its signed minute gives. The first version dated the sale by that minute, which [let one phone decide](phone-clock-dates-a-sale.md).
 - The office's answers and the roster file carry the activation, and the wallet hands it to the charger.
 
 Sales of earlier releases have no signature, so nothing can show which of them were misstated.
@@ -26,7 +26,7 @@ Sales of earlier releases have no signature, so nothing can show which of them w
 | kB on all links | 27.7 | 27.6 | 28.7 | 46.6 |
 | Time to finality over its limit, p50 / p99 | 1.00 / 1.00 | 1.00 / 1.01 | 1.00 / 1.00 | 1.10 / 1.22 |
 
-A signed payment also costs 48 more units of the write budget. A clock that is over 15 minutes wrong, the phone's or the charger's, can withhold a payout if the rate changes between the two times.
+A signed payment also costs 48 more units of the write budget.
 
 **Still open.** A link stays valid, so a tampered charger can misstate the sales of an old wallet, of one that has not heard of the activation or of any tariff, and of its host's own. It chooses the date for a phone whose clock is before the founding. Without tariffs, it can show a true clock and log a false date, within the office's bounds; `known_issues_tampering` has that case. Signing every payment would close it, at the cost above for every cooperative.
 

@@ -20,5 +20,5 @@ Release 0.6.0 has one new ledger format and one new wire version. [The protocol]
 - **Stored and canonical states** keep their bytes until a log uses format 5. Otherwise validators of two releases certify no snapshot, and a fallback does not start. New local data goes into new files.
 - **No new `CommitmentTag`** before the activation: 0.5.0 refuses to sign it.
 - **A wallet that must sign never falls back to a link,** whatever version, clock or quote a charger shows.
-- **The date of a sale** is `LogState::get_sale_minute`. `get_minute` stays the charger's own clock, which no driver can set.
+- **The signed date of a sale** is `LogState::get_sale_minute`, which the office [compares with the charger's](../../bugs/0.6.0/phone-clock-dates-a-sale.md). `get_minute` stays the charger's own clock, which no driver can set.
 - Each addition has a test vector and a value in the fuzzer's generators.

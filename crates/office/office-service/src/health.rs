@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cowbridge_office::{Alarm, AlarmKind, AlarmMonitor, ValidatorSets, ValleyFinality, ValleyValidators};
-use cowbridge_treasury::{MisdatedSales, RateCorrections, Tenures, Treasury};
+use cowbridge_treasury::{DisputedSales, MisdatedSales, RateCorrections, Tenures, Treasury};
 use serde::{Deserialize, Serialize};
 
 use crate::duties::DutyFailure;
@@ -81,6 +81,9 @@ fn list_payout_alarms(treasury: &Treasury) -> anyhow::Result<Vec<Alarm>> {
             "The payout of {charger} is withheld, because {sale_count} of its sales have impossible dates or \
              prices. Check its clock and the office's, and decide the payout after the period's close"
         );
+        alarms.push(Alarm { kind: AlarmKind::MisdatedSales, subject: charger, message });
+    }
+    for (charger, message) in DisputedSales::new(treasury).list_questions()? {
         alarms.push(Alarm { kind: AlarmKind::MisdatedSales, subject: charger, message });
     }
     for (charger, period, entries) in MisdatedSales::new(treasury).list_closed_sales()? {

@@ -100,7 +100,10 @@ impl Command for CorrectPayout {
         let (charger, time) = (context.books.get_charger(&self.charger)?, context.time);
         let (office, treasury) = (&mut context.books.office, &context.books.treasury);
         let rate_corrections = cowbridge_treasury::RateCorrections::new(treasury);
-        if rate_corrections.book_correction(charger, self.amount_minor, &self.correction, time)? {
+        let disputed_sales = cowbridge_treasury::DisputedSales::new(treasury);
+        if rate_corrections.book_correction(charger, self.amount_minor, &self.correction, time)?
+            || disputed_sales.book_decision(charger, self.amount_minor, &self.correction, time)?
+        {
             return Ok(());
         }
         Payouts::new(treasury).correct_payout(&self.charger, self.amount_minor, &self.correction, time)?;

@@ -88,7 +88,7 @@ impl<'a> PendingEntries<'a> {
             (RateReader::new(replica, charger), directory.get_charger_tariffs(charger).resolve_terms());
         self.replay_held_entries(state, |entry| {
             debt_changes.extend(list_debt_changes(entry.sequence, entry.postings, entry.state));
-            let start_time = directory.get_roster().start_time + 60 * i64::from(entry.state.get_sale_minute());
+            let start_time = directory.get_roster().start_time + 60 * i64::from(entry.state.get_minute());
             for &Posting { driver, ref kind } in entry.postings {
                 match *kind {
                     PostingKind::Payment { amount_wh } => sessions.push(PendingSession {

@@ -22,6 +22,7 @@ pub use accounting::compensations::{
     CompensationSummary, Compensations, MakeGoodOutcome, format_doubt_reference, format_next_doubt_reference,
 };
 pub use accounting::delivery::{COLLECTION_TIMEOUT_S, Deliveries};
+pub use accounting::disputed_sales::DisputedSales;
 pub use accounting::disputes::{Dispute, DisputeError, DisputedForgiveness, Disputes, SessionKey};
 pub use accounting::forgiven_debts::{ForgivenDebt, ForgivenDebts};
 pub use accounting::grants::{Grant, Grants, OwedGrant};

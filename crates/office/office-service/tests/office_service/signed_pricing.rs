@@ -1,7 +1,8 @@
 //! The books of sales whose rate and date the driver has signed.
 
+use cowbridge_office_service::money::CorrectPayout;
 use cowbridge_protocol::ChargerId;
-use cowbridge_treasury::DAY_S;
+use cowbridge_treasury::{Correction, DAY_S};
 
 use crate::cooperative::{Cooperative, build_price};
 use crate::host_changes::{close_period, create_cooperative, set_host, set_host_at};
@@ -36,14 +37,10 @@ fn day_sale_that_is_dated_at_night_earns_no_more() {
 
 /// The payout falls from 0.30 to 0.10 three days before the sale, in a cooperative without tariffs.
 #[test]
-fn sale_is_booked_at_the_signed_date_and_a_wrong_phone_withholds_only_what_is_in_doubt() {
-    for (phone_error_s, charger_error_s, expected_error_s, expected_minor) in [
-        (0, -5 * DAY_S, 0, 100),
-        (0, 5 * DAY_S, 0, 100),
-        (400 * DAY_S, 0, 0, 100),
-        (-2 * DAY_S, 0, 0, 100),
-        (-5 * DAY_S, 0, -5 * DAY_S, 0),
-    ] {
+fn date_that_the_office_can_rule_out_gives_way_to_the_other() {
+    for (phone_error_s, charger_error_s) in
+        [(0, -5 * DAY_S), (0, 5 * DAY_S), (400 * DAY_S, 0), (-2 * DAY_S, 0), (-5 * DAY_S, 0)]
+    {
         let mut cooperative = create_cooperative();
         set_host_at(&cooperative, "Dairy", 0);
         cooperative.advance_time(10 * DAY_S);
@@ -56,11 +53,11 @@ fn sale_is_booked_at_the_signed_date_and_a_wrong_phone_withholds_only_what_is_in
         cooperative.spread_updates();
         let context = format!("phone_error_s={phone_error_s}, charger_error_s={charger_error_s}");
         let start_time = cooperative.get_statement(0, None).sessions[0].start_time;
-        assert!(start_time.abs_diff(time + expected_error_s) < 60, "{context}: start_time={start_time}, time={time}");
-        assert_eq!(list_payouts(&cooperative, None)[0].2, expected_minor, "{context}");
-        assert_eq!(has_misdated_sale(&cooperative), expected_minor == 0, "{context}");
+        assert!(start_time.abs_diff(time) < 60, "{context}: start_time={start_time}, time={time}");
+        assert_eq!(list_payouts(&cooperative, None)[0].2, 100, "{context}");
+        assert!(!has_misdated_sale(&cooperative), "{context}");
         // Every close runs the audits.
-        assert_eq!(close_period(&cooperative), [expected_minor, 0], "{context}");
+        assert_eq!(close_period(&cooperative), [100, 0], "{context}");
     }
 }
 
@@ -82,4 +79,117 @@ fn phone_whose_clock_is_beyond_a_handover_makes_the_office_ask_for_a_reading() {
         }
         assert_eq!(close_period(&cooperative), [450, 0], "phone_error_s={phone_error_s}");
     }
+}
+
+/// Returns the sequence number of member 0's last payment.
+fn get_last_sequence(cooperative: &Cooperative) -> u32 {
+    cooperative.phones[0].list_receipts().unwrap().iter().map(|it| it.receipt.terms.sequence).max().unwrap()
+}
+
+/// Decides the disputed sales of C5 up to `sequence`. Repeating the command must change nothing.
+#[track_caller]
+fn decide_sales(cooperative: &Cooperative, sequence: u32, amount_minor: i32) {
+    assert!(has_misdated_sale(cooperative));
+    for _ in 0..2 {
+        let correction = Correction { reference: format!("sales-5-{sequence}"), reason: "clock checked".into() };
+        cooperative.call(CorrectPayout { charger: "C5".into(), amount_minor, correction });
+    }
+    assert!(!has_misdated_sale(cooperative));
+}
+
+/// The host earns 45.00 at noon. At 21:30, one clock reads 22:30, and 1 kWh is requested at the charger's price.
+/// At night, the wallet rounds that down to 933 Wh.
+#[test]
+fn clock_that_is_an_hour_ahead_puts_only_its_own_sale_in_doubt() {
+    for (errors_s, host_rate, [expected_minor, deducted_minor]) in
+        [([HOUR_S, 0], None, [4_545, 5]), ([0, HOUR_S], None, [4_519, 0]), ([0, HOUR_S], Some(25), [2_523, 12])]
+    {
+        let mut cooperative = create_priced_cooperative();
+        set_host_at(&cooperative, "Dairy", 0);
+        host_rate.inspect(|_| _ = cooperative.call(build_host_rate("Dairy", host_rate)));
+        cooperative.spread_updates();
+        cooperative.advance_time((12 * HOUR_S - cooperative.advance_time(0)).rem_euclid(DAY_S));
+        cooperative.visit_office(0);
+        assert_eq!(buy_with_clock_errors(&mut cooperative, 0, 100_000, [0, 0]), Some(150_000));
+        cooperative.advance_time(19 * HOUR_S / 2);
+        assert!(buy_with_clock_errors(&mut cooperative, 0, 1_000, errors_s).is_some());
+        cooperative.spread_updates();
+        assert_eq!(list_payouts(&cooperative, None)[0].2, expected_minor - deducted_minor, "errors_s={errors_s:?}");
+        decide_sales(&cooperative, get_last_sequence(&cooperative), deducted_minor as i32);
+        assert_eq!(close_period(&cooperative), [expected_minor, 0], "errors_s={errors_s:?}");
+    }
+}
+
+/// The payout changes from 0.30 to `payout_minor_per_kwh` three days before a sale of 10 kWh. The log cites no grant
+/// that rules out an earlier date.
+fn create_sale_after_change(payout_minor_per_kwh: u32, errors_s: [i64; 2]) -> Cooperative {
+    let mut cooperative = create_cooperative();
+    set_host_at(&cooperative, "Dairy", 0);
+    cooperative.advance_time(10 * DAY_S);
+    cooperative.call(build_price(40, payout_minor_per_kwh));
+    cooperative.advance_time(3 * DAY_S);
+    cooperative.visit_office(0);
+    assert_eq!(buy_with_clock_errors(&mut cooperative, 0, 10_000, errors_s), Some(10_000));
+    cooperative.spread_updates();
+    cooperative
+}
+
+/// The office cannot tell a slow phone from a charger that has logged the payment late, or the reverse.
+#[test]
+fn sale_with_two_possible_dates_earns_the_lower_payout_until_the_treasurer_decides() {
+    for errors_s in [[-7 * DAY_S, 0], [0, -7 * DAY_S]] {
+        for (payout_minor_per_kwh, lower_minor) in [(35, 300), (20, 200)] {
+            let cooperative = create_sale_after_change(payout_minor_per_kwh, errors_s);
+            let context = format!("errors_s={errors_s:?}, payout_minor_per_kwh={payout_minor_per_kwh}");
+            assert_eq!(close_period(&cooperative), [lower_minor, 0], "{context}");
+            let due_minor = 10 * i64::from(payout_minor_per_kwh);
+            decide_sales(&cooperative, get_last_sequence(&cooperative), (due_minor - lower_minor) as i32);
+            assert_eq!(close_period(&cooperative), [due_minor, 0], "{context}");
+        }
+    }
+}
+
+#[test]
+fn deduction_follows_the_delivered_energy_and_stays_with_the_host_of_the_sale() {
+    for is_closed in [false, true] {
+        let mut cooperative = create_sale_after_change(35, [-7 * DAY_S, 0]);
+        let sequence = get_last_sequence(&cooperative);
+        if is_closed {
+            assert_eq!(close_period(&cooperative), [300, 0]);
+        }
+        set_host_at(&cooperative, "Inn", sequence + 1);
+        cooperative.close_session(5, sequence, 4_000);
+        cooperative.spread_updates();
+        assert_eq!(close_period(&cooperative), [120, 0], "is_closed={is_closed}");
+        decide_sales(&cooperative, sequence, 20);
+        assert_eq!(close_period(&cooperative), [140, 0], "is_closed={is_closed}");
+    }
+}
+
+#[test]
+fn phone_whose_date_is_in_the_future_changes_no_payout() {
+    let mut cooperative = create_cooperative();
+    set_host_at(&cooperative, "Dairy", 0);
+    let mut price = build_price(40, 10);
+    price.effective_time = Some(cooperative.advance_time(0) + 3 * DAY_S);
+    cooperative.call(price);
+    cooperative.visit_office(0);
+    assert_eq!(buy_with_clock_errors(&mut cooperative, 0, 10_000, [7 * DAY_S, 0]), Some(10_000));
+    cooperative.spread_updates();
+    assert!(!has_misdated_sale(&cooperative));
+    assert_eq!(close_period(&cooperative), [300, 0]);
+}
+
+#[test]
+fn slow_phone_after_a_handover_neither_moves_its_sale_nor_blocks_the_close() {
+    let mut cooperative = create_cooperative();
+    set_host_at(&cooperative, "Dairy", 0);
+    cooperative.advance_time(5 * DAY_S);
+    set_host(&cooperative, "Inn");
+    cooperative.advance_time(DAY_S);
+    cooperative.visit_office(0);
+    assert_eq!(buy_with_clock_errors(&mut cooperative, 0, 10_000, [-3 * DAY_S, 0]), Some(10_000));
+    cooperative.spread_updates();
+    assert_eq!(close_period(&cooperative), [0, 300]);
+    decide_sales(&cooperative, get_last_sequence(&cooperative), 0);
 }

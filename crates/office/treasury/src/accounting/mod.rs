@@ -5,6 +5,7 @@ mod arrival_orders;
 pub(crate) mod closed_host_rates;
 pub(crate) mod compensations;
 pub(crate) mod delivery;
+pub(crate) mod disputed_sales;
 pub(crate) mod disputes;
 pub(crate) mod forgiven_debts;
 pub(crate) mod grants;

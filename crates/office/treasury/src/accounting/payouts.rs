@@ -162,7 +162,19 @@ impl<'a> Payouts<'a> {
 
     /// Adds `amount_minor`, which may be negative, to a charger's payout in the open period.
     pub fn correct_payout(self, name: &str, amount_minor: i32, correction: &Correction, time: i64) -> Result<()> {
-        let (charger, reference) = (self.get_charger(name)?, normalize_identifier(&correction.reference));
+        self.correct_host_payout(self.get_charger(name)?, None, amount_minor, correction, time)
+    }
+
+    /// Like [`Self::correct_payout`], for a `payee` who may no longer have the charger. `None` is the present host.
+    pub(crate) fn correct_host_payout(
+        self,
+        charger: ChargerId,
+        payee: Option<&str>,
+        amount_minor: i32,
+        correction: &Correction,
+        time: i64,
+    ) -> Result<()> {
+        let reference = normalize_identifier(&correction.reference);
         let sql = "SELECT charger, amount_minor FROM payout_corrections WHERE reference = ?";
         match self.treasury.find_row::<(ChargerId, i32)>(sql, [&reference])? {
             Some(stored) if stored == (charger, amount_minor) => Ok(()),
@@ -170,9 +182,13 @@ impl<'a> Payouts<'a> {
             None => {
                 let sql = "INSERT INTO payout_corrections SELECT ?, period, ?, ?, ? FROM open_period";
                 self.treasury.execute(sql, (&reference, charger, amount_minor, &correction.reason))?;
+                let sql = "INSERT INTO former_host_earnings SELECT period, charger, ?2, NULL, ?3, 0, 0, ?4, 0, 0, 0
+                           FROM open_period, chargers JOIN sites USING (name) WHERE charger = ?1 AND payee != ?2";
+                self.treasury.execute(sql, (charger, payee, &reference, amount_minor))?;
+                let name: String = self.treasury.query_row("SELECT name FROM chargers WHERE charger = ?", [charger])?;
                 let entry = Journal::new(self.treasury)
                     .begin_entry("payout correction", time)
-                    .with_party(name)
+                    .with_party(&name)
                     .with_reference(&reference);
                 entry.post(Account::HostCosts, Account::OwedToHosts, amount_minor.into())
             }

@@ -84,22 +84,14 @@ impl<'a> RateCorrections<'a> {
         time: i64,
     ) -> Result<bool> {
         let reference = normalize_identifier(&correction.reference);
-        let sql = "SELECT charger, name, payee, reference IN (SELECT reference FROM payout_corrections)
-                   FROM rate_corrections JOIN chargers USING (charger) WHERE reference = ?";
-        let Some((listed_charger, name, payee, is_booked)) =
-            self.treasury.find_row::<(ChargerId, String, String, bool)>(sql, [&reference])?
-        else {
+        let sql = "SELECT charger, payee FROM rate_corrections WHERE reference = ?";
+        let Some((listed_charger, payee)) = self.treasury.find_row::<(ChargerId, String)>(sql, [&reference])? else {
             return Ok(false);
         };
         if listed_charger != charger {
             return Err(TreasuryError::ReferenceReused(reference));
         }
-        Payouts::new(self.treasury).correct_payout(&name, amount_minor, correction, time)?;
-        if !is_booked {
-            let sql = "INSERT INTO former_host_earnings SELECT period, charger, ?2, NULL, ?3, 0, 0, ?4, 0, 0, 0
-                       FROM open_period, chargers JOIN sites USING (name) WHERE charger = ?1 AND payee != ?2";
-            self.treasury.execute(sql, (charger, payee, reference, amount_minor))?;
-        }
+        Payouts::new(self.treasury).correct_host_payout(charger, Some(&payee), amount_minor, correction, time)?;
         Ok(true)
     }
 

@@ -344,12 +344,20 @@ impl<'a> Tenures<'a> {
         Ok(())
     }
 
-    /// Marks the estimates for which the driver's and the charger's time of a sale are on different sides of the handover.
-    pub(crate) fn mark_disputed_estimates(self, charger: ChargerId, sequence: u32, times: [i64; 2]) -> Result<()> {
-        let sql = "UPDATE former_hosts SET basis = 'doubt'
+    /// Marks the estimates for which the `booked_time` and the `other_time` of a sale are on different sides of the
+    /// handover. An estimate stands if the charger's date is booked and gives the sale to the new host, who had no control
+    /// of the charger before. Returns whether that has happened.
+    pub(crate) fn mark_disputed_estimates(
+        self,
+        (charger, sequence): (ChargerId, u32),
+        [booked_time, other_time]: [i64; 2],
+        is_booked_by_charger: bool,
+    ) -> Result<bool> {
+        let sql = "UPDATE former_hosts SET basis = iif(?5 AND ?3 > end_time, basis, 'doubt')
              WHERE charger = ?1 AND basis = 'estimate' AND ?2 BETWEEN held_length AND coalesce(end_sequence, ?2)
-             AND (?3 <= end_time) != (?4 <= end_time)";
-        self.treasury.execute(sql, (charger, sequence, times[0], times[1])).map(drop)
+             AND (?3 <= end_time) != (?4 <= end_time) RETURNING basis = 'estimate'";
+        let row = (charger, sequence, booked_time, other_time, is_booked_by_charger);
+        Ok(self.treasury.query_rows::<bool>(sql, row)?.contains(&true))
     }
 
     /// Marks the estimates that rest on a misdated sale of the open period, or that the clock offset which the charger

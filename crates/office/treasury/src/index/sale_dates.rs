@@ -7,18 +7,22 @@ use std::ops::RangeInclusive;
 use cowbridge_ledger::{LogState, PostingKind};
 use cowbridge_node::{AppliedEntry, RateReader};
 use cowbridge_office::{Office, OfficeError, PendingEntries};
-use cowbridge_protocol::{ChargerId, ChargerTariffs, RateId};
+use cowbridge_protocol::{ChargerId, ChargerTariffs, RateId, compute_host_earnings};
 
 use crate::accounting::money::Tariffs;
-use crate::{DAY_S, NetworkReports, Payouts, Prices, Result, Treasury};
+use crate::{DAY_S, DisputedSales, NetworkReports, Payouts, Prices, Result, Treasury};
 
 /// Covers drift, and a clock that is set to the wrong time zone.
 const CLOCK_TOLERANCE_S: i64 = DAY_S;
 
 /// A payment whose date and rate are checked.
 pub(crate) struct CheckedSale {
-    /// See [`SaleChecker::select_start_time`].
+    /// The charger's date, or the driver's if the office can rule out the charger's.
     pub start_time: i64,
+    /// The other party's date, if the two differ and the driver's can be right.
+    pub other_time: Option<i64>,
+    /// See [`SaleChecker::compute_excess_thousandths`].
+    pub excess_thousandths: Option<i64>,
     pub rate_id: Option<RateId>,
     pub is_plausible: bool,
 }
@@ -28,6 +32,7 @@ pub(crate) struct SaleChecker<'a> {
     office: &'a Office,
     /// Between the office's clock and that of its validators, so that neither alone puts a date in the future.
     present: RangeInclusive<i64>,
+    booking_time: i64,
     prices: &'a Tariffs,
     tariffs: ChargerTariffs<'a>,
     rates: RateReader<'a>,
@@ -41,27 +46,79 @@ impl<'a> SaleChecker<'a> {
         prices: &'a Tariffs,
         charger: ChargerId,
         present: RangeInclusive<i64>,
+        booking_time: i64,
         citation_time: i64,
     ) -> Self {
         let replica = office.get_node().get_replica();
         let (tariffs, rates) =
             (replica.get_directory().get_charger_tariffs(charger), RateReader::new(replica, charger));
-        Self { office, present, prices, tariffs, rates, citation_time }
+        Self { office, present, booking_time, prices, tariffs, rates, citation_time }
     }
 
     fn is_plausible_date(&self, start_time: i64) -> bool {
         (self.citation_time - CLOCK_TOLERANCE_S..=self.present.end() + CLOCK_TOLERANCE_S).contains(&start_time)
     }
 
-    /// Returns the time that the driver has signed. The charger's replaces an impossible one only if both select the same
-    /// rates: a phone's wrong clock then withholds nothing, and a charger gains nothing by logging a payment late.
-    fn select_start_time(&self, signed_time: i64, entry_time: i64) -> i64 {
-        if signed_time == entry_time || self.is_plausible_date(signed_time) {
-            return signed_time;
-        }
+    /// Returns what `paid_wh` earns more at the charger's time and rate than at the driver's, or `None` if the driver's
+    /// changes nothing. A signed time before the citation can only lower the payout: the charger may have logged the
+    /// payment late.
+    fn compute_excess_thousandths(
+        &self,
+        paid_wh: u32,
+        [entry_sale, signed_sale]: [(i64, Option<RateId>); 2],
+    ) -> Option<i64> {
         let resolve_terms = self.tariffs.resolve_terms();
-        let find_rates = |time| (self.prices.find_id_at(time), resolve_terms(None, time));
-        if find_rates(signed_time) == find_rates(entry_time) { entry_time } else { signed_time }
+        let [(entry_thousandths, entry_vat), (signed_thousandths, signed_vat)] =
+            [entry_sale, signed_sale].map(|(time, rate_id)| {
+                let price = self.prices.get_by_id(self.prices.find_session_id(time, self.booking_time));
+                let earnings =
+                    compute_host_earnings(paid_wh, &resolve_terms(rate_id, time), price.payout_minor_per_kwh);
+                (earnings.payout_thousandths, price.vat_basis_points)
+            });
+        let excess_thousandths = entry_thousandths - signed_thousandths;
+        let has_difference = excess_thousandths != 0 || entry_vat != signed_vat;
+        (excess_thousandths > 0 || has_difference && self.is_plausible_date(signed_sale.0))
+            .then_some(excess_thousandths)
+    }
+
+    /// Returns the rate at `signed_time` of the connector that has `rate_id` at `entry_time`.
+    fn find_signed_rate_id(&self, rate_id: Option<RateId>, entry_time: i64, signed_time: i64) -> Option<RateId> {
+        let mut connectors = self.tariffs.list_connectors().into_iter();
+        let connector = connectors.find(|&connector| self.tariffs.find_rate_id(connector, entry_time) == rate_id);
+        self.tariffs.find_rate_id(connector.unwrap_or(0), signed_time)
+    }
+
+    /// Neither party sets the date alone. The charger's is booked unless the office's bounds or the rate rule it out, and
+    /// it then earns no more than the driver's would.
+    fn check_payment(
+        &self,
+        paid_wh: u32,
+        rate_id: Option<RateId>,
+        [entry_time, signed_time]: [i64; 2],
+        is_clock_unset: bool,
+    ) -> CheckedSale {
+        let is_rate_plausible = |time| self.tariffs.is_plausible_selection(rate_id, time, is_clock_unset);
+        let is_plausible = self.is_plausible_date(entry_time) && is_rate_plausible(entry_time);
+        let sale =
+            CheckedSale { start_time: entry_time, other_time: None, excess_thousandths: None, rate_id, is_plausible };
+        // No charger can make a payment arrive before it was signed, so such a date is the phone's error.
+        if signed_time == entry_time || signed_time > self.present.end() + CLOCK_TOLERANCE_S {
+            return sale;
+        }
+        if is_plausible {
+            let signed_rate_id = match is_rate_plausible(signed_time) {
+                true => rate_id,
+                false => self.find_signed_rate_id(rate_id, entry_time, signed_time),
+            };
+            let excess_thousandths =
+                self.compute_excess_thousandths(paid_wh, [(entry_time, rate_id), (signed_time, signed_rate_id)]);
+            CheckedSale { other_time: Some(signed_time), excess_thousandths, ..sale }
+        } else if self.is_plausible_date(signed_time) {
+            let is_plausible = is_rate_plausible(signed_time);
+            CheckedSale { start_time: signed_time, other_time: Some(entry_time), is_plausible, ..sale }
+        } else {
+            sale
+        }
     }
 
     /// Returns `None` if `entry` has no payment.
@@ -78,15 +135,12 @@ impl<'a> SaleChecker<'a> {
                     let time = time.filter(|&time| time <= self.present.start() + CLOCK_TOLERANCE_S);
                     self.citation_time = self.citation_time.max(time.unwrap_or(0));
                 }
-                PostingKind::Payment { .. } => {
+                PostingKind::Payment { amount_wh } => {
                     let rate_id = self.rates.read_rate_id(entry.sequence);
                     let rate_id = rate_id.map_err(|_| OfficeError::LedgerIncomplete { log_count: 1 })?;
                     let offset_minutes = entry.state.get_last_report().map_or(0, |it| it.report.clock_offset_minutes);
                     let is_clock_unset = entry_time + 60 * i64::from(offset_minutes) <= roster_time;
-                    let start_time = self.select_start_time(signed_time, entry_time);
-                    let is_plausible = self.is_plausible_date(start_time)
-                        && self.tariffs.is_plausible_selection(rate_id, start_time, is_clock_unset);
-                    sale = Some(CheckedSale { start_time, rate_id, is_plausible });
+                    sale = Some(self.check_payment(amount_wh, rate_id, [entry_time, signed_time], is_clock_unset));
                 }
                 _ => {}
             }
@@ -130,7 +184,7 @@ impl<'a> MisdatedSales<'a> {
         let prices = Prices::new(self.treasury).load_tariffs()?;
         for (charger, sales) in logs.into_iter().filter(|&(charger, _)| replica.has_log(charger)) {
             let (mut checker, mut results) =
-                (SaleChecker::new(office, &prices, charger, present.clone(), 0), Vec::new());
+                (SaleChecker::new(office, &prices, charger, present.clone(), time, 0), Vec::new());
             let mut check_entry = |entry: AppliedEntry| {
                 let sale = checker.check_entry(&entry).transpose().filter(|_| sales.contains_key(&entry.sequence));
                 results.extend(sale.map(|sale| sale.map(|sale| (entry.sequence, sale))));
@@ -150,6 +204,9 @@ impl<'a> MisdatedSales<'a> {
                     .is_none_or(|close_time| start_time <= close_time + CLOCK_TOLERANCE_S);
                 self.treasury
                     .execute("INSERT INTO late_sale_checks VALUES (?, ?, ?)", (charger, sequence, !is_plausible))?;
+                if let Some(excess_thousandths) = verdicts.get(&sequence).and_then(|sale| sale.excess_thousandths) {
+                    DisputedSales::new(self.treasury).add_sale(charger, sequence, excess_thousandths)?;
+                }
             }
         }
         Ok(())

@@ -13,8 +13,8 @@ use crate::accounting::money::Tariffs;
 use crate::accounting::sales::Session;
 use crate::index::sale_dates::SaleChecker;
 use crate::{
-    DAY_S, LateSaleIndex, MisdatedSales, NetworkReports, Payouts, Prices, Result, SaleTermIndex, Sales, Tenures,
-    Treasury,
+    DAY_S, DisputedSales, LateSaleIndex, MisdatedSales, NetworkReports, Payouts, Prices, Result, SaleTermIndex, Sales,
+    Tenures, Treasury,
 };
 
 /// Bounds the rows that a wrong clock can add to the histogram.
@@ -186,24 +186,28 @@ impl<'a> SessionIndex<'a> {
             let end = slice.map_or(log_end, |_| log_end.min(start.saturating_add(remaining_count)));
             begin_log(charger.to_index(), replica.count_logs() as usize);
             let citation_time = citation_times.get(&charger).copied().unwrap_or(0);
-            let mut checker = SaleChecker::new(office, &tariffs, charger, present.clone(), citation_time);
+            let mut checker = SaleChecker::new(office, &tariffs, charger, present.clone(), time, citation_time);
             let resolve_terms = replica.get_directory().get_charger_tariffs(charger).resolve_terms();
             let mut book_entry = |entry: AppliedEntry| -> Result<()> {
                 let entry_time = start_time + 60 * i64::from(entry.state.get_minute());
                 let sale = checker.check_entry(&entry)?;
                 let sale_time = sale.as_ref().map_or(entry_time, |sale| sale.start_time);
-                if sale_time != entry_time {
-                    Tenures::new(self.treasury).mark_disputed_estimates(
-                        charger,
-                        entry.sequence,
-                        [sale_time, entry_time],
-                    )?;
-                }
+                let is_host_disputed = match sale.as_ref().and_then(|sale| sale.other_time) {
+                    Some(other_time) => Tenures::new(self.treasury).mark_disputed_estimates(
+                        (charger, entry.sequence),
+                        [sale_time, other_time],
+                        sale_time == entry_time,
+                    )?,
+                    None => false,
+                };
                 let location = EntryLocation { charger, sequence: entry.sequence, time: sale_time };
                 let is_late_sale = accepted_sales.contains_key(&(charger, entry.sequence));
                 if let Some(sale) = sale.filter(|_| !is_late_sale) {
                     if !sale.is_plausible {
                         misdated_sales.mark_sale(charger, entry.sequence)?;
+                    }
+                    if let Some(excess_thousandths) = sale.excess_thousandths.or(is_host_disputed.then_some(0)) {
+                        DisputedSales::new(self.treasury).add_sale(charger, entry.sequence, excess_thousandths)?;
                     }
                     let terms = resolve_terms(sale.rate_id, sale.start_time);
                     SaleTermIndex::new(self.treasury).store_terms(charger, entry.sequence, &terms)?;
@@ -320,6 +324,10 @@ impl<'a> SessionIndex<'a> {
             )?;
         }
         Sales::new(self.treasury).book_sales(&postings.sessions, &postings.late_closes, time)?;
-        if postings.is_truncated { Ok(()) } else { Payouts::new(self.treasury).accrue_payouts(time) }
+        if postings.is_truncated {
+            return Ok(());
+        }
+        DisputedSales::new(self.treasury).book_deductions(time)?;
+        Payouts::new(self.treasury).accrue_payouts(time)
     }
 }
