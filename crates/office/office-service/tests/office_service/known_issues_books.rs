@@ -12,8 +12,10 @@ use cowbridge_treasury::{Account, DAY_S};
 
 use crate::compensations::{build_refund, close_account};
 use crate::cooperative::{Cooperative, build_file};
-use crate::host_changes::{close_period, create_cooperative};
+use crate::host_changes::{close_period, create_cooperative, set_host};
 use crate::late_sales::retire_charger;
+use crate::retirements::list_alarm_kinds;
+use crate::tariffs::{HOUR_S, buy_with_clock_errors, create_priced_cooperative};
 
 #[test]
 #[should_panic(expected = "the sale is payable")]
@@ -92,4 +94,21 @@ fn advance_that_arrives_after_the_closure_of_its_account_is_no_loss() {
     });
     assert_eq!(control, [0], "control");
     assert_eq!(losses_minor, [0], "the cooperative refunds no spent credit");
+}
+
+/// The sale precedes the handover by an hour, and reaches the office after it.
+#[test]
+#[should_panic(expected = "the close needs no reading")]
+fn fast_phone_before_a_handover_does_not_block_the_close() {
+    let [control, is_blocked] = [0, 3 * HOUR_S].map(|phone_error_s| {
+        let mut cooperative = create_priced_cooperative();
+        cooperative.visit_office(0);
+        assert_eq!(buy_with_clock_errors(&mut cooperative, 0, 10_000, [phone_error_s, 0]), Some(15_000), "control");
+        cooperative.advance_time(HOUR_S);
+        set_host(&cooperative, "Inn");
+        cooperative.spread_updates();
+        list_alarm_kinds(&cooperative).contains(&"doubtful_handover".into())
+    });
+    assert!(!control, "control");
+    assert!(!is_blocked, "the close needs no reading");
 }
