@@ -14,11 +14,11 @@
 
 - The books use the charger's date, as release 0.5.0 did. The signed date replaces it only if the office's bounds or the rate rule it out.
 - If the sale earns more at the charger's date than at the signed one, a payout correction deducts the difference from that sale's host. It shrinks when a close returns energy. So a tampered charger still gains no payout.
-- Any difference in payout, VAT rate or host raises `misdated_sales`, once per charger and host. One `correct-payout` decides all of those sales.
+- Any difference in payout, price, VAT rate or host raises `misdated_sales`, once per charger and host. One `correct-payout` decides all of those sales.
 - A signed date after the booking is the phone's error, and is ignored. One before the log's newest grant is not: the charger may have logged the payment late.
 - An estimated handover stands if the charger's date gives the sale to the new host, who had no control of the charger before.
 
-**Tests.** `signed_pricing` in the office's service. Six failed before the fix. One of them had asserted that a phone five days slow withholds the payout, and now asserts that the host is paid.
+**Tests.** `signed_pricing` in the office's service. Six failed before the fix, and the one of an equal payout before the alarm covered prices. One of them had asserted that a phone five days slow withholds the payout, and now asserts that the host is paid.
 
 **Cost.** One query of a small table per refresh. An honest host waits for the treasurer for the difference on a disputed sale: 5.00 and 0.01 in the first two cases. A disputed sale keeps the VAT rate of the charger's date.
 

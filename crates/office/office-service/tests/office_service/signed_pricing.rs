@@ -8,7 +8,8 @@ use crate::cooperative::{Cooperative, build_price};
 use crate::host_changes::{close_period, create_cooperative, set_host, set_host_at};
 use crate::retirements::list_alarm_kinds;
 use crate::tariffs::{
-    HOUR_S, build_host_rate, buy_with_clock_error, buy_with_clock_errors, create_priced_cooperative, list_payouts,
+    HOUR_S, build_host_rate, build_tariff, buy_with_clock_error, buy_with_clock_errors, create_priced_cooperative,
+    list_payouts,
 };
 
 fn has_misdated_sale(cooperative: &Cooperative) -> bool {
@@ -192,4 +193,18 @@ fn slow_phone_after_a_handover_neither_moves_its_sale_nor_blocks_the_close() {
     cooperative.spread_updates();
     assert_eq!(close_period(&cooperative), [0, 300]);
     decide_sales(&cooperative, get_last_sequence(&cooperative), 0);
+}
+
+/// A debit earns two thirds of its value, both by day and at night.
+#[test]
+fn signed_date_with_another_price_and_the_same_payout_is_put_to_the_treasurer() {
+    let mut cooperative = create_priced_cooperative();
+    set_host_at(&cooperative, "Dairy", 0);
+    cooperative.call(build_tariff(60, 40));
+    cooperative.advance_time((43 * HOUR_S / 2 - cooperative.advance_time(0)).rem_euclid(DAY_S));
+    cooperative.visit_office(0);
+    assert_eq!(buy_with_clock_errors(&mut cooperative, 0, 1_000, [HOUR_S, 0]), Some(1_500));
+    cooperative.spread_updates();
+    decide_sales(&cooperative, get_last_sequence(&cooperative), 0);
+    assert_eq!(close_period(&cooperative), [40, 0]);
 }

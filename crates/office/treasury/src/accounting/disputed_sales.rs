@@ -135,8 +135,8 @@ impl<'a> DisputedSales<'a> {
             let (sale_count, reference) = (sales.len(), format_reference(&sales[sales.len() - 1].session));
             let message = format!(
                 "For {sale_count} of the sales at {name} (newest entries: {entries}), the driver has signed a date with \
-                 another payout, VAT rate or host than the charger's. They are booked at the charger's date, and earn \
-                 the lower payout. The host is due {deducted} more if the charger's clock was right, and {shortfall} \
+                 another payout, price, VAT rate or host than the charger's. They are booked at the charger's date, and \
+                 earn the lower payout. The host is due {deducted} more if the charger's clock was right, and {shortfall} \
                  more if the drivers' were. Check the clock, and book what is due, even if it is 0, with \
                  `office correct-payout --reference={reference}`"
             );

@@ -68,15 +68,15 @@ impl<'a> SaleChecker<'a> {
         [entry_sale, signed_sale]: [(i64, Option<RateId>); 2],
     ) -> Option<i64> {
         let resolve_terms = self.tariffs.resolve_terms();
-        let [(entry_thousandths, entry_vat), (signed_thousandths, signed_vat)] =
+        let [(entry_thousandths, entry_pricing), (signed_thousandths, signed_pricing)] =
             [entry_sale, signed_sale].map(|(time, rate_id)| {
+                let terms = resolve_terms(rate_id, time);
                 let price = self.prices.get_by_id(self.prices.find_session_id(time, self.booking_time));
-                let earnings =
-                    compute_host_earnings(paid_wh, &resolve_terms(rate_id, time), price.payout_minor_per_kwh);
-                (earnings.payout_thousandths, price.vat_basis_points)
+                let earnings = compute_host_earnings(paid_wh, &terms, price.payout_minor_per_kwh);
+                (earnings.payout_thousandths, (terms.rate, price.vat_basis_points))
             });
         let excess_thousandths = entry_thousandths - signed_thousandths;
-        let has_difference = excess_thousandths != 0 || entry_vat != signed_vat;
+        let has_difference = excess_thousandths != 0 || entry_pricing != signed_pricing;
         (excess_thousandths > 0 || has_difference && self.is_plausible_date(signed_sale.0))
             .then_some(excess_thousandths)
     }

@@ -10,8 +10,8 @@ CREATE TABLE late_sale_checks (
 CREATE VIEW undecided_late_sales AS
 SELECT charger, sequence, period FROM late_sale_checks CROSS JOIN sessions USING (charger, sequence) WHERE is_undecided;
 
--- The sales whose driver has signed a date with another payout, VAT rate or host than the charger's. The whole payment
--- earns `excess_thousandths` more at the charger's date. `decided_minor` is the amount of the treasurer's decision, which
+-- The sales whose driver has signed a date with another payout, price, VAT rate or host than the charger's. The whole
+-- payment earns `excess_thousandths` more at the charger's date. `decided_minor` is the amount of the treasurer's decision, which
 -- can cover several sales.
 CREATE TABLE disputed_sales (
     charger INTEGER NOT NULL, sequence INTEGER NOT NULL, excess_thousandths INTEGER NOT NULL,
