@@ -14,7 +14,7 @@
 
 The visitors' median remains in the status and the report, where it only prompts a check of the clock.
 
-**Tests.** `charger_time` in the harness.
+**Tests.** `charger_time` in the harness. A [test of this fix](unset-clock-trusts-one-source.md) has changed the rule for unset clocks.
 
 **Cost.** One write of a register per day. After a power cut at a charger without a clock battery, sales are dated early by up to the length of the outage, until two members have visited. They are never dated before the newest grant that the charger holds.
 

@@ -36,7 +36,9 @@ const CONNECTION_LIMITS: ConnectionLimits = ConnectionLimits {
     max_established_count: None,
 };
 
-const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+const PERIODIC_TASK_INTERVAL: Duration = Duration::from_secs(600);
+/// Bounds the time that a charger without a clock battery loses in a restart.
+const CLOCK_SAVE_INTERVAL_S: u64 = 3_600;
 
 /// A handle to the threads of a running charger.
 #[derive(Clone)]
@@ -79,13 +81,14 @@ impl ChargerService {
         let updater_service = service.clone();
         spawn_task(&fatal_errors, move || run_updater(updater_service));
         let data_directory = config.data_directory.clone();
-        spawn_task(&fatal_errors, move || service.monitor_free_disk(&data_directory));
+        spawn_task(&fatal_errors, move || service.run_periodic_tasks(&data_directory));
         Err(receiver.recv().expect("this thread holds a sender"))
     }
 
-    fn monitor_free_disk(&self, data_directory: &Path) -> ! {
+    fn run_periodic_tasks(&self, data_directory: &Path) -> Result<Infallible, RuntimeError> {
         loop {
-            thread::sleep(DISK_CHECK_INTERVAL);
+            thread::sleep(PERIODIC_TASK_INTERVAL);
+            self.charger.lock().get_node_mut().save_clock(CLOCK_SAVE_INTERVAL_S, get_unix_time())?;
             measure_free_disk(data_directory)
                 .into_iter()
                 .for_each(|count| self.charger.lock().set_free_disk_bytes(count));

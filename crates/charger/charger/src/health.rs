@@ -55,6 +55,9 @@ pub enum UpgradeNeed {
 
 impl Charger {
     pub(crate) fn observe_visitor(&mut self, visitor: Greeting, time: i64) {
+        if let Some(unix_minute) = visitor.unix_minute {
+            self.node.record_visitor_clock(unix_minute, time);
+        }
         let own = Greeting::new(self.node.get_replica().get_directory(), time);
         let Some((own_minute, minute)) = own.unix_minute.zip(visitor.unix_minute) else { return };
         let visitors = &mut self.health.visitors;

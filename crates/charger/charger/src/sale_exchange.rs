@@ -100,6 +100,7 @@ impl SaleExchange {
                 self.advance_step(Step::Customer, Step::Payment)?;
                 let reads_quotes = link.get_wire_version() >= Some(FIRST_QUOTE_WIRE_VERSION);
                 if let Some(purchase) = &mut customer.purchase {
+                    charger.node.record_grant_time(customer.driver, time);
                     self.price = charger.quote_price(purchase.connector, time);
                     if reads_quotes {
                         purchase.requested_wh = self.price.rate.compute_authorization_wh(purchase.requested_wh);

@@ -29,7 +29,7 @@ use cowbridge_protocol::Statement;
 use cowbridge_storage::Disk;
 use cowbridge_sync::{Salt, Summary};
 
-use self::clock::Clock;
+use self::clock::{COMMIT_SAVE_INTERVAL_S, Clock};
 pub use self::contact::{Contact, Event};
 pub use self::key_exchange::KeyAbsence;
 pub use self::missing_data::IncompleteLog;
@@ -162,7 +162,7 @@ impl Node {
         self.store.write_durably(|_| Ok(self.gossip.overdue.update_and_save(&mut self.replica, time)?))?;
         self.store.write_durably(|_| Ok(self.gossip.update_and_save_load(&mut self.replica, time)?))?;
         self.store.write_durably(|_| Ok(self.evidence.save_accusations(self.replica.get_data_disk_mut(), time)?))?;
-        self.save_clock(time)?;
+        self.save_clock(COMMIT_SAVE_INTERVAL_S, time)?;
         self.store.compact_if_due(&mut self.replica, self.evidence.get_convictions(), time)?;
         permits.into_iter().for_each(|permit| self.begin_consensus().publish_statement(permit, time));
         self.begin_consensus().update_decision_proofs(time);

@@ -63,6 +63,7 @@ mod snapshots;
 mod status_reports;
 mod surplus_orders;
 mod tariffs;
+mod unset_clocks;
 mod validators;
 mod voucher_credit;
 mod vouchers;

@@ -14,7 +14,7 @@ use cowbridge_office_service::tariffs::{
     AssignTariff, ImportTariffs, ListNamedTariffs, SetTariff, WithdrawTariff, parse_window,
 };
 use cowbridge_phone::{PhoneContact, PlugIn, PriceLimit};
-use cowbridge_protocol::{ChargerId, TariffPrices};
+use cowbridge_protocol::TariffPrices;
 use cowbridge_sync::DEFAULT_WINDOW_BYTES;
 use cowbridge_treasury::{Account, DAY_S};
 
@@ -52,14 +52,10 @@ pub fn build_host_rate(payee: &str, payout_minor_per_kwh: Option<u32>) -> SetHos
 /// At 08:00, member 0 has 250 kWh at C5, whose host is Dairy. It costs 0.60 by day, of which its host gets 0.45.
 pub fn create_priced_cooperative() -> Cooperative {
     let cooperative = create_cooperative();
-    assign_first_tariff(&cooperative);
-    cooperative
-}
-
-fn assign_first_tariff(cooperative: &Cooperative) {
     cooperative.advance_time(8 * HOUR_S);
     cooperative.call(build_tariff(60, 45));
     cooperative.call(build_assignment("FAST", &["C5"], 0));
+    cooperative
 }
 
 /// Uses a clone that has just been at the office, so that the wallet moves no credit. Returns the sequence number.
@@ -102,8 +98,6 @@ pub fn buy_with_clock_errors(
         PhoneContact::begin(phone, PlugIn { time: time + phone_error_s, requested_wh, connector: 0, window_bytes })
             .unwrap();
     contact.limit_price(PriceLimit::MinorPerKwh(u32::MAX));
-    // A phone without business does not authenticate.
-    contact.request_report();
     while !contact.is_done() {
         bytes = contact.receive(phone, &link.receive(charger, &bytes, time + clock_error_s).unwrap()).unwrap();
     }
@@ -236,16 +230,13 @@ fn replacement_inherits_only_what_was_signed_before_it() {
 
 #[test]
 fn charger_with_an_unset_clock_applies_a_scheduled_price_and_is_paid() {
-    // It takes the clocks of two members to date a sale.
-    let mut cooperative = Cooperative::new(2);
-    set_host(&cooperative, "Dairy");
-    cooperative.buy_credit(0, ChargerId(5), "A", "100.00");
-    cooperative.buy_credit(1, ChargerId(5), "B", "100.00");
-    assign_first_tariff(&cooperative);
+    let mut cooperative = create_priced_cooperative();
     cooperative.call(SetTariff { effective_time: Some(cooperative.advance_time(0) + DAY_S), ..build_tariff(50, 40) });
     cooperative.spread_updates();
     cooperative.visit_office(0);
     let clock_error_s = -cooperative.advance_time(40 * DAY_S + 15 * HOUR_S);
+    // The service's timer, which runs without contacts.
+    cooperative.chargers[5].get_node_mut().save_clock(HOUR_S as u64, -clock_error_s).unwrap();
     for index in 0..12 {
         let phone = index % cooperative.phones.len();
         buy_with_clock_error(&mut cooperative, phone, 0, clock_error_s);

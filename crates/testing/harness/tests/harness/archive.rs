@@ -38,6 +38,8 @@ fn prepare_archiving() -> Cooperative {
     }
     let records = sign_filler_records(cooperative.founding)[..3].to_vec();
     cooperative.machines[0].charger.get_node_mut().receive_records(records, 0).unwrap();
+    // The commit stores the time only if a phone has confirmed it.
+    cooperative.machines[0].charger.get_node_mut().record_visitor_clock(24 * 60, cooperative.time);
     cooperative
 }
 

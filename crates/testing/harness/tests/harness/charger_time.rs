@@ -92,6 +92,21 @@ fn first_sale_under_an_unset_clock_is_not_dated_before_its_grant() {
 }
 
 #[test]
+fn idle_charger_resumes_at_the_time_that_its_timer_has_saved() {
+    for (has_timer, expected_hours) in [(false, -9 * 24), (true, 0)] {
+        let mut cooperative = Cooperative { time: 20 * DAY_S, ..Cooperative::default() };
+        cooperative.run_relay_contact(SELLER);
+        cooperative.time += 9 * DAY_S + 600;
+        if has_timer {
+            cooperative.machines[SELLER].charger.get_node_mut().save_clock(3_600, cooperative.time).unwrap();
+        }
+        cooperative.machines[SELLER].restart(0);
+        run_contact_with_errors(&mut cooperative, DriverId(0), 0, UNSET_ERROR_S);
+        assert_eq!(measure_entry_error_hours(&cooperative), expected_hours, "has_timer={has_timer}");
+    }
+}
+
+#[test]
 fn valley_replaces_a_snapshot_that_is_dated_in_the_future() {
     let mut cooperative = create_history();
     let (true_time, valley) = (cooperative.time, get_valley(SELLER));
