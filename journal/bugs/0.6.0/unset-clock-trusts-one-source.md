@@ -20,11 +20,11 @@ The earlier fix had also changed a correct test to use two members, which hid th
 - The search skips public records.
 - The median counts each member once, by the hash in the wallet's key record. A wallet without one counts alone.
 
-**Tests.** `unset_clocks` in `office_service`, and `charger_time` in the harness. `charger_with_an_unset_clock_applies_a_scheduled_price_and_is_paid` has one member again, and one more line, which stands for the service's timer. No test waits for the timer's thread.
+**Tests.** `unset_clocks` in `office_service`, and `charger_time` in the harness. `charger_with_an_unset_clock_applies_a_scheduled_price_and_is_paid` has one member again, and one more line, which stands for the service's timer. No test waits for the timer's thread. The first failure's script passes on real processes if it waits for that.
 
 **Cost.** One write of a register per hour, and one read of a key record per member's contact. A restart loses up to 70 minutes beyond the outage.
 
-**Open.** After a power cut that spans a price change, the ended price applies until two members have visited, or a later private record or grant arrives. The phone shows that price and needs the driver's consent if it is higher. A buyer's grant that the office has dated ahead still misdates sales until two members have visited.
+**Open.** After a power cut that spans a price change, the ended price applies until two members have visited, or a later private record or grant arrives. The phone shows that price and needs the driver's consent if it is higher. The alarm `misdated_sales` shows the sale if its driver has signed the date, but nothing refunds the difference. A buyer's grant that the office has dated ahead still misdates sales until two members have visited.
 
 **Rejected.**
 
