@@ -2,7 +2,7 @@
 
 A script in cases/ shows one open bug on unchanged programs. Its last line of output has the expected and the actual
 value, and it exits with 1 if they differ. Any other outcome, such as a failed set-up, fails the test.
-With KNOWN_ISSUES_CONTROL=1 each script leaves its trigger out, and must pass.
+With KNOWN_ISSUES_CONTROL=1 each script leaves its trigger out, and must pass. So must a line that starts with `fixed`.
 """
 
 import os
@@ -13,6 +13,7 @@ import sys
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pytest
 from tooling import find_cowbridge, report_missing_tool
@@ -38,6 +39,7 @@ class Case:
     script: str
     options: list[str]
     requirements: list[str]
+    is_fixed: bool
 
     def __str__(self) -> str:
         return "".join([self.script, *self.options])
@@ -47,9 +49,9 @@ def read_cases() -> list[Case]:
     cases = []
     for line in (TEST_DIRECTORY / "cases.txt").read_text().splitlines():
         if line and not line.startswith("#"):
-            command, _, requirements = line.partition(" needs ")
+            command, _, requirements = line.removeprefix("fixed ").partition(" needs ")
             script, *options = command.split()
-            cases.append(Case(script, options, requirements.split()))
+            cases.append(Case(script, options, requirements.split(), line.startswith("fixed ")))
     return cases
 
 
@@ -68,8 +70,12 @@ def environment() -> dict[str, str]:
     }
 
 
-@pytest.mark.xfail(not IS_CONTROL, reason="open bug", raises=OpenBugError, strict=True)
-@pytest.mark.parametrize("case", read_cases(), ids=str)
+def mark_case(case: Case) -> Any:
+    is_open = not (IS_CONTROL or case.is_fixed)
+    return pytest.param(case, marks=pytest.mark.xfail(is_open, reason="open bug", raises=OpenBugError, strict=True))
+
+
+@pytest.mark.parametrize("case", [mark_case(case) for case in read_cases()], ids=str)
 def test_case(case: Case, environment: dict[str, str]) -> None:
     for requirement in case.requirements:
         if not (shutil.which(requirement) or os.environ.get(requirement)):

@@ -3,7 +3,8 @@
 //! An entry of such a log may be final at this node alone. The node offers a proof of it until the log is *settled* at
 //! that length: a quorum of the newest plan has accepted it, which leaves an honest blocking set for everyone else.
 //!
-//! A proof adds no rule. Its claims are counted like those of any statement, on the branch that they name.
+//! A proof adds no rule. Its claims are counted like those of any statement, on the branch that they name, and
+//! only as far as the log's seal covers that.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -177,8 +177,17 @@ impl ConsensusContext<'_> {
         }
         for ((member, phase), claim) in proven_claims {
             if let Trace::Complete(branch) = &traces[&claim] {
-                self.consensus.committees.raise_backing(member, phase, id, branch.common_length, self.replica);
-                backed_branches.entry((member, phase)).or_insert(branch);
+                let limit = self.find_proof_limit(id, fork, branch);
+                self.consensus.committees.raise_backing(
+                    member,
+                    phase,
+                    id,
+                    branch.common_length.min(limit),
+                    self.replica,
+                );
+                if branch.length <= limit {
+                    backed_branches.entry((member, phase)).or_insert(branch);
+                }
             }
         }
         if let Some(voter) = self.replica.get_voter() {

@@ -29,14 +29,29 @@ impl ConsensusContext<'_> {
         // A closure of release 0.2.0 does not list the sealed logs, so any stopped one may be.
         let closure = directory.get_charger(id).and_then(|info| directory.get_plans().find_closure(&info.valley));
         if !ballot.is_sealed() {
-            let successor = directory.find_successor_log(id).filter(|&log| self.replica.has_log(log));
-            if let Some(head) = successor.and_then(|log| self.replica.find_cited_head(log)) {
+            if let Some(head) = self.find_successor_head(id) {
                 return self.count_covered_entries(id, fork, branch, &[head]);
             } else if closure.is_some() || !ballot.is_stopped() {
                 return u32::MAX;
             }
         }
         self.count_covered_entries(id, fork, branch, directory.get_plans().find_seal(id).unwrap_or_default())
+    }
+
+    /// Returns how much of `branch` the claims of a decision proof may back. They are older than the seal, or than the
+    /// head that the successor cites, and the credit beyond those may have been reissued.
+    pub(super) fn find_proof_limit(&self, id: ChargerId, fork: &Fork, branch: &Branch) -> u32 {
+        let directory = self.replica.get_directory();
+        if let Some(heads @ [_, ..]) = directory.get_plans().find_seal(id) {
+            return self.count_covered_entries(id, fork, branch, heads);
+        }
+        self.find_successor_head(id).map_or(u32::MAX, |head| self.count_covered_entries(id, fork, branch, &[head]))
+    }
+
+    /// Returns the head of log `id` that its successor log cites.
+    fn find_successor_head(&self, id: ChargerId) -> Option<Claim> {
+        let successor = self.replica.get_directory().find_successor_log(id).filter(|&log| self.replica.has_log(log))?;
+        self.replica.find_cited_head(successor)
     }
 
     /// Finalizes at the office what it can check of `claim`, which a certificate under `plan` names. Returns whether the
