@@ -52,7 +52,8 @@ impl EvidenceStore {
             pending_accusations: PendingAccusations::load(replica.get_data_disk())?,
             unmatched_receipts,
             vote_paths: VotePaths::load(replica)?,
-            ..Self::default()
+            #[cfg(feature = "tamper")]
+            collusion: collusion::Collusion::default(),
         })
     }
 

@@ -8,7 +8,8 @@ use crate::run::Run;
 pub fn check_certified_heads(run: &Run, findings: &mut Findings) {
     let replicas = run.record.replicas.iter().filter(|replica| run.is_survivor[replica.charger]);
     let Some(reference) = replicas.clone().min_by_key(|replica| replica.charger) else { return };
-    if reference.certified_digest.is_none() {
+    // The record of an earlier release has no such digests.
+    if replicas.clone().all(|replica| replica.certified_digest.is_none()) {
         return;
     }
     let drain = Drain::new(run);

@@ -28,6 +28,15 @@ fn add_progress(record: &mut RunRecord, held_entry_counts: [u64; 2]) {
 }
 
 #[test]
+fn wrong_certified_heads_fail_although_the_first_charger_has_no_digest() {
+    assert_violation("certified_heads_everywhere", "the certified_digest of charger_id=C2", |record| {
+        record.replicas[ChargerId(0)].certified_digest = None;
+        record.replicas[OBSERVER].certified_digest = Some([7; 32]);
+        add_progress(record, [1, 1]);
+    });
+}
+
+#[test]
 fn charger_that_lacks_entries_fails_once_nothing_changes_whatever_the_counters() {
     assert_violation("equal_ledgers", "charger_id=C2 has final_entry_count=0; expected 4", |record| {
         replace_entries_by_heads(record);

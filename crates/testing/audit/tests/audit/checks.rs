@@ -72,7 +72,8 @@ fn promise_3_requires_no_proof_from_a_phone_that_cannot_relay_it() {
         let (mut scenario, mut record) = build_run();
         scenario.faults.push(Fault { time: 4 * HOUR_S, until: None, target: 1, kind });
         record.convictions.clear();
-        assert_eq!(check_record(&scenario, &record).list_failed_checks(), [""; 0]);
+        let verdicts = check_record(&scenario, &record);
+        assert!(verdicts.passed, "{verdicts}");
     }
 }
 
@@ -162,7 +163,8 @@ fn ignores_what_tampered_observers_claim() {
         sequence: 1,
         entry_hash: [0; 32],
     });
-    assert_eq!(check_record(&scenario, &record).list_failed_checks(), [""; 0]);
+    let verdicts = check_record(&scenario, &record);
+    assert!(verdicts.passed, "{verdicts}");
 }
 
 #[test]

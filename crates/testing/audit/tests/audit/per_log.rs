@@ -150,7 +150,8 @@ fn requires_a_destroyed_chargers_receipt_whose_phone_reaches_another_charger() {
     (scenario.contacts[4].driver, record.plug_ins[4].driver) = (0, 0);
     assert_eq!(check_record(&scenario, &record).list_failed_checks(), ["receipts_durable"]);
     scenario.faults.push(Fault { time: 5 * HOUR_S, until: Some(6 * HOUR_S), target: 0, kind: FaultKind::LosePhone });
-    assert_eq!(check_record(&scenario, &record).list_failed_checks(), [""; 0]);
+    let verdicts = check_record(&scenario, &record);
+    assert!(verdicts.passed, "{verdicts}");
 }
 
 #[test]
@@ -170,5 +171,6 @@ fn cut_contact_does_not_count_as_the_delivery_of_a_receipt() {
     (scenario.contacts[5].driver, record.plug_ins[5].driver) = (2, 2);
     assert_eq!(check_record(&scenario, &record).list_failed_checks(), ["receipts_durable"]);
     record.plug_ins[5].is_cut = true;
-    assert_eq!(check_record(&scenario, &record).list_failed_checks(), [""; 0]);
+    let verdicts = check_record(&scenario, &record);
+    assert!(verdicts.passed, "{verdicts}");
 }
