@@ -161,7 +161,7 @@ One file per design decision, by area: the problem, every option with its number
 
 ## Bugs
 
-One file per area, grouped by cause. Each bug has a section: who found it, its cause, the fix and its cost.
+The bugs of release 0.5.0 have [a file each](bugs/0.6.0). Earlier ones have one file per area, grouped by cause. Each bug has a section: who found it, its cause, the fix and its cost.
 
 - [Agreement and finality](bugs/agreement.md)
 - [Validators and plans](bugs/validators.md)
@@ -197,4 +197,5 @@ Measurements and reviews.
 - [Where the time goes at full size](runs/where-the-time-goes.md)
 - [Release 0.5.0 as a new user](runs/independent-check-0.5.0-guides.md)
 - [Release 0.5.0: certificates, pruning and successor logs](runs/independent-check-0.5.0-ledger.md)
+- [The fixes of severity 1 after 0.5.0: costs, tests and open leads](runs/severity-1-fixes.md)
 - [Prices, vouchers and payouts of release 0.5.0](runs/independent-check-0.5.0-money.md)

@@ -1,0 +1,55 @@
+# The fixes of severity 1 after 0.5.0: costs, tests and open leads
+
+Each fix has [its own file](../bugs/0.6.0). This one has what concerns them together.
+
+## Cost
+
+d73ef92a against 5a5758be, alternately, three runs each, as release builds on an otherwise idle 32-core AMD EPYC. The two commands ran at the same time. Figures are medians with their ranges. The later fixes of clocks, host rates and idle valleys are not included, and the office was not measured.
+
+```sh
+cowbridge sim SCENARIO --threads 24   # medium-faults, seed 104
+RAYON_NUM_THREADS=4 cowbridge-benchmark --days 3 --daily-contacts 400 --voter
+```
+
+| | 0.5.0 | With the fixes |
+| --- | --- | --- |
+| Finality, p50 / p99 | 45.2 / 68.6 h | 45.2 / 68.3 h |
+| Bytes per session until final | 6.24 | 6.26 |
+| `sim`, user CPU seconds | 1,937 (1,852 to 2,004) | 2,058 (1,875 to 2,266) |
+| Validator, CPU seconds per day | 6.91 (6.75 to 7.05) | 7.43 (7.05 to 7.76) |
+| Validator, peak memory | 90 MB (89 to 90) | 93 MB (93 to 94) |
+| Validator, bytes written / learned | 1.64 | 1.98 |
+| Receipt latency, p50 / p99 | 206 / 223 ms | 206 / 223 ms |
+
+That workload has an echo rule and no tariff. [Fast quorums](../bugs/0.6.0/fast-path-and-stricter-owners.md) and [signed rates](../bugs/0.6.0/signed-rate-and-date.md) have the two larger costs.
+
+## Independent tests
+
+Three tests of 0.5.0, by models, found 25 new bugs, two of them of severity 1. Four further ones took the fixes, and found 22 regressions or incomplete fixes, three of severity 1. The repairs of those have had no independent test yet.
+
+They also read the changed tests. These are weaker than before, and still are:
+
+- The swarm's `check_agreement` lets a charger that has pruned stop its replay at a pruned citation.
+- The lifecycle swarm's `has_excluded_branch` would have excused [the proof beyond the seal](../bugs/0.6.0/decision-proof-beyond-the-seal.md).
+- `check_requires_a_tampered_entry_from_the_first_half_of_the_drain` shows only an inconclusive run, and `credit_is_conserved_if_the_office_ends_behind` asserts only the first inconclusive check.
+- `concurrent_key_changes` no longer covers joint keys under format 4, and `host_change_positions` no honest slow clock.
+- One test of host rates expects the audit to list `host_rate` where it expected `wrong_rate`.
+
+Nobody but their authors has read the changes to `date_that_the_office_can_rule_out_gives_way_to_the_other`, `closed_sale_at_a_wrong_rate`, and the set-ups of `archive.rs` and of the tariff test with an unset clock.
+
+## New seeds that fail
+
+| Swarm, seed | Failure | Cause |
+| --- | --- | --- |
+| Main, 610055 | `proofs_everywhere` | The test's: the first charger finds the fork 23 hours before the trace ends, and eight of nine have the proof by then. The trace should continue, as after a late entry |
+| Lifecycle with abandonments, 83150 | A refused enrolment | The test's: the set has one retired and one convicted member of four, so the refusal is right |
+
+## Leads, from reading
+
+- A decision proof's tally ignores branches, and a proof is relayed with its padding. So a mixed or padded one can hide the true one. A proof above a quarter of the window never travels. A false one of the greatest length is requested for a week.
+- A destroyed log without credit or pending entries at the office is not in `abandon-log --blocked`, so it gets no proof.
+- False accusations can cost a low-traffic charger 17 replays in one step.
+- Any change in the first charger's last progress row makes some failures of `check` inconclusive.
+- A correction of a charger's clock by under 90 days counts as elapsed time. A snapshot under ten weeks ahead is not replaced.
+- A reverted build waits in its slot while a published file does not apply to the running build, which now lasts until the publication's end. Above an outdated package, a build that was reverted for crashing passes again, even if it is withdrawn.
+- Seen once under load, and not traced: a wallet 39.6 kWh too low after 31 idle days, and eight refusals after twelve abandonments.
