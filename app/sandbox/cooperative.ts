@@ -40,9 +40,16 @@ stations = [{ id = "station", password = "${randomBytes(9).toString("hex")}", si
 `;
 }
 
+const FIRST_PORT = 20_000;
+const PORT_RANGE_COUNT = 64;
+const PORT_RANGE_LENGTH = 199;
+/** Parallel test workers take disjoint ranges, because a port is unbound until its office starts, and while that restarts. */
+const PORT_RANGE_INDEX = Number(process.env["TEST_PARALLEL_INDEX"] ?? randomInt(PORT_RANGE_COUNT)) % PORT_RANGE_COUNT;
+let portCount = randomInt(PORT_RANGE_LENGTH);
+
 /** Returns a port below the ephemeral range, so that no other socket gets it before the office listens. */
 async function findFreePort(): Promise<number> {
-  const port = randomInt(20_000, 32_768);
+  const port = FIRST_PORT + PORT_RANGE_INDEX * PORT_RANGE_LENGTH + (portCount++ % PORT_RANGE_LENGTH);
   const server = createServer().listen(port, "127.0.0.1");
   try {
     await once(server, "listening");
