@@ -25,9 +25,21 @@ That workload has an echo rule and no tariff. [Fast quorums](../bugs/0.6.0/fast-
 
 ## Independent tests
 
-Three tests of 0.5.0, by models, found 25 new bugs, two of them of severity 1. Four further ones took the fixes, and found 22 regressions or incomplete fixes, three of severity 1. The repairs of those have had no independent test yet.
+Three tests of 0.5.0, by models, found 25 new bugs, two of them of severity 1. Four further ones took the fixes, and found 22 regressions or incomplete fixes, three of severity 1. Two more took the repairs of those. The one of the books found seven bugs of severity 2, which are open and have expected failures:
 
-They also read the changed tests. These are weaker than before, and still are:
+| Script in `tests/known_issues/cases` | Cause, by reading |
+| --- | --- |
+| `first_entry_leaves_deduction_with_former_host` | `accounting/hosts.rs` moves no correction, and `disputed_sales.rs` pays the sale's present host |
+| `takes_earnings_keeps_deduction_at_former_rate` | `disputed_sales.rs` stores the excess once |
+| `decision_on_open_session_ignores_its_close` | It prices an open session by its whole payment, and skips decided sales |
+| `late_sale_keeps_impossible_date` | `office/src/pending.rs` takes the charger's date |
+| `fast_charger_gives_former_hosts_sale_to_new_host` | `tenures.rs` and `session_index.rs` select the host by the charger's date |
+| `partly_reverted_import_leaves_renaming` | `host_renames.rs` reverts only if the return is a renaming too |
+| `takes_earnings_moves_correction_of_closed_period` | `tenures.rs` moves all open corrections |
+
+The first three are regressions of [the rule for conflicting dates](../bugs/0.6.0/phone-clock-dates-a-sale.md), and share a cause: a deduction is stored once, and is no function of the sale's present host and amount. That rule stays, because the bug before it chose a payout silently.
+
+The tests also read the changed tests. These are weaker than before, and still are:
 
 - The swarm's `check_agreement` lets a charger that has pruned stop its replay at a pruned citation.
 - The lifecycle swarm's `has_excluded_branch` would have excused [the proof beyond the seal](../bugs/0.6.0/decision-proof-beyond-the-seal.md).
@@ -35,9 +47,11 @@ They also read the changed tests. These are weaker than before, and still are:
 - `concurrent_key_changes` no longer covers joint keys under format 4, and `host_change_positions` no honest slow clock.
 - One test of host rates expects the audit to list `host_rate` where it expected `wrong_rate`.
 
-Nobody but their authors has read the changes to `date_that_the_office_can_rule_out_gives_way_to_the_other`, `closed_sale_at_a_wrong_rate`, and the set-ups of `archive.rs` and of the tariff test with an unset clock.
+Nobody but their authors has read the changes to the set-ups of `archive.rs` and of the tariff test with an unset clock.
 
-## New seeds that fail
+## New seeds
+
+After the last change to voting, 150 new seeds each of the main swarm and of three themes of the lifecycle swarm passed, as did 300 each of `split_validators`, `random_forks` and `honest_claims`. These failed earlier:
 
 | Swarm, seed | Failure | Cause |
 | --- | --- | --- |
@@ -52,4 +66,5 @@ Nobody but their authors has read the changes to `date_that_the_office_can_rule_
 - Any change in the first charger's last progress row makes some failures of `check` inconclusive.
 - A correction of a charger's clock by under 90 days counts as elapsed time. A snapshot under ten weeks ahead is not replaced.
 - A reverted build waits in its slot while a published file does not apply to the running build, which now lasts until the publication's end. Above an outdated package, a build that was reverted for crashing passes again, even if it is withdrawn.
+- The audit accepts a sale that is booked at the driver's signed date without listing it.
 - Seen once under load, and not traced: a wallet 39.6 kWh too low after 31 idle days, and eight refusals after twelve abandonments.
