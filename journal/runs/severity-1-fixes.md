@@ -39,6 +39,15 @@ Three tests of 0.5.0, by models, found 25 new bugs, two of them of severity 1. F
 
 The first three are regressions of [the rule for conflicting dates](../bugs/0.6.0/phone-clock-dates-a-sale.md), and share a cause: a deduction is stored once, and is no function of the sale's present host and amount. That rule stays, because the bug before it chose a payout silently.
 
+The one of the charger found four, which are open too. The second and the last are regressions against 0.5.0.
+
+| Script | Cause, by reading |
+| --- | --- |
+| `lost_entries_block_ratification` | `seals.rs` allows no ratification while the cited head cannot be traced |
+| `clock_step_misdates_sales_after_power_cut` | `clock.rs` takes a step of under 90 days for elapsed time |
+| `desk_enrolled_member_sets_unset_clock` | Such a phone's key record names no member |
+| `future_entry_undoes_pruning_of_idle_valley` | `coverage.rs` takes that entry for a recent one |
+
 The tests also read the changed tests. These are weaker than before, and still are:
 
 - The swarm's `check_agreement` lets a charger that has pruned stop its replay at a pruned citation.
