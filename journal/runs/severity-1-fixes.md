@@ -56,8 +56,6 @@ The tests also read the changed tests. These are weaker than before, and still a
 - `concurrent_key_changes` no longer covers joint keys under format 4, and `host_change_positions` no honest slow clock.
 - One test of host rates expects the audit to list `host_rate` where it expected `wrong_rate`.
 
-Nobody but their authors has read the changes to the set-ups of `archive.rs` and of the tariff test with an unset clock.
-
 ## New seeds
 
 After the last change to voting, 150 new seeds each of the main swarm and of three themes of the lifecycle swarm passed, as did 300 each of `split_validators`, `random_forks` and `honest_claims`. These failed earlier:
@@ -70,10 +68,12 @@ After the last change to voting, 150 new seeds each of the main swarm and of thr
 ## Leads, from reading
 
 - A decision proof's tally ignores branches, and a proof is relayed with its padding. So a mixed or padded one can hide the true one. A proof above a quarter of the window never travels. A false one of the greatest length is requested for a week.
+- A charger with neither the seal nor the successor log counts a decision proof in full. Its new accept can then help to form a blocking set for chargers that hold the seal.
 - A destroyed log without credit or pending entries at the office is not in `abandon-log --blocked`, so it gets no proof.
 - False accusations can cost a low-traffic charger 17 replays in one step.
 - Any change in the first charger's last progress row makes some failures of `check` inconclusive.
 - A correction of a charger's clock by under 90 days counts as elapsed time. A snapshot under ten weeks ahead is not replaced.
+- Without the file `last-time`, or through the buyer's own grant, one record of a fast office clock sets an unset clock's time.
 - A reverted build waits in its slot while a published file does not apply to the running build, which now lasts until the publication's end. Above an outdated package, a build that was reverted for crashing passes again, even if it is withdrawn.
 - The audit accepts a sale that is booked at the driver's signed date without listing it.
 - Seen once under load, and not traced: a wallet 39.6 kWh too low after 31 idle days, and eight refusals after twelve abandonments.
