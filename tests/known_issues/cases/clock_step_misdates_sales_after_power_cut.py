@@ -6,10 +6,7 @@ Steps: the price of A will rise from 0.50 to 1.00 in 30 days. While A runs, its 
 with a right clock visits it. A then restarts with a clock before the founding. The courier visits again, and the only
 member buys 10 kWh, with a right clock too. In the control the clock does not step.
 
-Expected: the session costs 5.00, and the host's 2.50 are payable. Actual: it costs 10.00, and the payout is withheld.
-
-Cause: crates/core/node/src/node/clock.rs takes any forward step of up to 90 days for elapsed time, and adds it to the
-confirmed time. A visitor moves that back only as far as the charger's clock agrees, so it is stored as confirmed.
+Expected: the session costs 5.00, and the host's 2.50 are payable. The bug billed 10.00, and withheld the payout.
 """
 
 from tampering_cooperative import COURIER, DAY_S, require_condition, run_main

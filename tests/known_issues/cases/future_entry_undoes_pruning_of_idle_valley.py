@@ -6,10 +6,7 @@ Steps: under 0.5.0, 40 grants are deposited and pruned. All parties are upgraded
 makes its last sale with a clock that is a year ahead, which is then corrected. Format 5 is activated. Two intervals
 of six weeks pass with backups, and with sales only in `north`. In the control the clock stays right.
 
-Expected, as in 0.5.0: `mill` holds under 30 records. Actual: it holds every record since the founding.
-
-Cause: `expects_complete_snapshot` in crates/core/node/src/replica/valley_snapshots/coverage.rs subtracts with
-saturation, so a last entry in the future counts as recent until five weeks after its date.
+Expected, as in 0.5.0: `mill` holds under 30 records. With the bug: it holds every record since the founding.
 """
 
 import os

@@ -18,6 +18,8 @@ const MAX_MEMBER_COUNT: usize = 9;
 const TOLERANCE_S: i64 = 15 * 60;
 /// Any other difference between two readings of the clock is a step.
 const ELAPSED_RANGE_S: RangeInclusive<i64> = -TOLERANCE_S..=90 * DAY_S;
+/// A running charger reads its clock more often, so a greater difference between two readings may be a step too.
+const MAX_READING_INTERVAL_S: i64 = 3_600;
 /// Of private records. Those of early releases have no date.
 const MAX_SEARCHED_RECORD_COUNT: usize = 64;
 
@@ -25,7 +27,7 @@ const MAX_SEARCHED_RECORD_COUNT: usize = 64;
 #[derive(Clone, Copy, Eq, PartialEq)]
 enum MemberKey {
     Hash([u8; 8]),
-    /// A driver whose key record names no member.
+    /// A driver whose key record names no member. It may be the first phone of one who has a further phone with a hash.
     Driver(DriverId),
 }
 
@@ -36,6 +38,9 @@ pub(super) struct Clock {
     visitor_lead_s: Option<i64>,
     /// The clock's reading at the last update since the start.
     last_reading: Option<i64>,
+    /// The sum of the differences above `MAX_READING_INTERVAL_S` since the last visitor. They count as elapsed time
+    /// unless the next visitor contradicts them.
+    possible_step_s: i64,
     /// The time that two sources had confirmed at that update, or else the stored one. An unset clock continues from it.
     confirmed_time: i64,
     saved_time: i64,
@@ -48,8 +53,9 @@ fn compute_lead_s(unix_minute: i32, time: i64) -> i64 {
 impl Clock {
     pub fn load(disk: &dyn Disk) -> Result<Self, StorageError> {
         let saved_time = load_or_default(disk, LAST_TIME_FILE, LAST_TIME_VERSION)?;
-        let (member_leads_s, visitor_lead_s, last_reading) = Default::default();
-        Ok(Self { member_leads_s, visitor_lead_s, last_reading, confirmed_time: saved_time, saved_time })
+        let (member_leads_s, visitor_lead_s, last_reading, possible_step_s) = Default::default();
+        let confirmed_time = saved_time;
+        Ok(Self { member_leads_s, visitor_lead_s, last_reading, possible_step_s, confirmed_time, saved_time })
     }
 
     /// Returns the time from the last update to the reading `time`, or `None` after a start or a step.
@@ -59,13 +65,28 @@ impl Clock {
 
     /// Returns the median of the members' clocks at the reading `time`. `own_time` breaks a tie, and outranks one member.
     fn compute_median(&self, time: i64, own_time: i64) -> i64 {
-        if self.member_leads_s.len() < 2 || self.measure_elapsed_s(time).is_none() {
+        // One member can have a key of each kind, so only the more frequent kind counts.
+        let has_hash = |key| matches!(key, MemberKey::Hash(_));
+        let hash_count = self.member_leads_s.iter().filter(|&&(key, _)| has_hash(key)).count();
+        let counts_hashes = 2 * hash_count >= self.member_leads_s.len();
+        let leads_s = self.member_leads_s.iter().filter(|&&(key, _)| has_hash(key) == counts_hashes);
+        let mut times = Vec::from_iter(leads_s.map(|&(_, lead_s)| time.saturating_add(lead_s)));
+        if times.len() < 2 || self.measure_elapsed_s(time).is_none() {
             return own_time;
         }
-        let mut times = Vec::from_iter(self.member_leads_s.iter().map(|&(_, lead_s)| time.saturating_add(lead_s)));
         times.extend(times.len().is_multiple_of(2).then_some(own_time));
         times.sort_unstable();
         times[times.len() / 2]
+    }
+
+    /// Reverts a possible step if `visitor_time` is nearer to the time without it.
+    fn resolve_possible_step(&mut self, visitor_time: i64) {
+        let step_s = std::mem::take(&mut self.possible_step_s);
+        let time_without_step = self.confirmed_time.saturating_sub(step_s);
+        if visitor_time.abs_diff(time_without_step) < step_s.unsigned_abs() / 2 {
+            self.confirmed_time = time_without_step;
+            self.member_leads_s.clear();
+        }
     }
 }
 
@@ -74,6 +95,7 @@ impl Node {
     /// the charger or the office has stated.
     pub fn record_visitor_clock(&mut self, unix_minute: i32, time: i64) {
         self.update_clock(time);
+        self.clock.resolve_possible_step(60 * i64::from(unix_minute));
         self.clock.visitor_lead_s = Some(compute_lead_s(unix_minute, time));
     }
 
@@ -157,9 +179,13 @@ impl Node {
 
     fn update_clock(&mut self, time: i64) {
         self.clock.confirmed_time = self.clock.compute_median(time, self.compute_confirmed_time(time));
-        if self.clock.measure_elapsed_s(time).is_none() {
-            self.clock.member_leads_s.clear();
-            self.clock.visitor_lead_s = None;
+        match self.clock.measure_elapsed_s(time) {
+            Some(elapsed_s) if elapsed_s > MAX_READING_INTERVAL_S => self.clock.possible_step_s += elapsed_s,
+            Some(_) => {}
+            None => {
+                self.clock.member_leads_s.clear();
+                (self.clock.visitor_lead_s, self.clock.possible_step_s) = (None, 0);
+            }
         }
         self.clock.last_reading = Some(time);
     }

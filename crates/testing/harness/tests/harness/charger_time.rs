@@ -107,6 +107,41 @@ fn idle_charger_resumes_at_the_time_that_its_timer_has_saved() {
 }
 
 #[test]
+fn forward_step_that_a_visitor_contradicts_is_not_stored() {
+    for (step_s, member_count) in [(DAY_S / 2, 0), (60 * DAY_S, 0), (60 * DAY_S, 3)] {
+        let mut cooperative = Cooperative { time: 20 * DAY_S, ..Cooperative::default() };
+        cooperative.run_relay_contact(SELLER);
+        DriverId::range(0..member_count).for_each(|driver| run_contact_with_errors(&mut cooperative, driver, 0, 0));
+        let run_timer = |cooperative: &mut Cooperative| {
+            cooperative.time += 600;
+            let reading = cooperative.time + step_s;
+            cooperative.machines[SELLER].charger.get_node_mut().save_clock(3_600, reading).unwrap();
+        };
+        run_timer(&mut cooperative);
+        run_contact_with_errors(&mut cooperative, STRANGER, 0, step_s);
+        run_timer(&mut cooperative);
+        cooperative.machines[SELLER].restart(0);
+        run_contact_with_errors(&mut cooperative, DriverId(0), 0, UNSET_ERROR_S);
+        assert_eq!(measure_entry_error_hours(&cooperative), 0, "step_s={step_s}, member_count={member_count}");
+    }
+}
+
+#[test]
+fn slow_visitor_does_not_revert_the_time_that_the_timer_has_observed() {
+    let mut cooperative = Cooperative { time: 20 * DAY_S, ..Cooperative::default() };
+    cooperative.run_relay_contact(SELLER);
+    for _ in 0..2 * DAY_S / 600 {
+        cooperative.time += 600;
+        cooperative.machines[SELLER].charger.get_node_mut().save_clock(3_600, cooperative.time).unwrap();
+    }
+    run_contact_with_errors(&mut cooperative, STRANGER, -2 * DAY_S, 0);
+    cooperative.machines[SELLER].charger.get_node_mut().save_clock(3_600, cooperative.time).unwrap();
+    cooperative.machines[SELLER].restart(0);
+    run_contact_with_errors(&mut cooperative, DriverId(0), 0, UNSET_ERROR_S);
+    assert_eq!(measure_entry_error_hours(&cooperative), 0);
+}
+
+#[test]
 fn valley_replaces_a_snapshot_that_is_dated_in_the_future() {
     let mut cooperative = create_history();
     let (true_time, valley) = (cooperative.time, get_valley(SELLER));

@@ -79,12 +79,12 @@ impl Replica {
     }
 
     /// Returns whether the next snapshot of `valley` is complete, and can be certified. Only a checkpoint with new entries
-    /// names a new snapshot, so a valley without an entry in the interval before `round` keeps the one that it has.
+    /// names a new snapshot, so a valley without an entry within an interval of `round` keeps the one that it has.
     pub(crate) fn expects_complete_snapshot(&self, valley: ValleyIndex, round: u32) -> bool {
         let logs = self.directory.get_valleys().get_valley(valley).logs.iter();
         let mut entry_rounds = logs.filter_map(|&log| Some(self.get_checked_state(log)?.get_minute() / ROUND_MINUTES));
         self.directory.list_activations(COMPLETE_FORMAT).next().is_some()
-            && entry_rounds.any(|entry_round| round.saturating_sub(entry_round) < SNAPSHOT_INTERVAL_ROUNDS)
+            && entry_rounds.any(|entry_round| round.abs_diff(entry_round) < SNAPSHOT_INTERVAL_ROUNDS)
     }
 
     /// Returns the sparse records that every active valley accounts for. Only its validators need the records for a valley's
