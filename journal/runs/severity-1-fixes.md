@@ -25,19 +25,7 @@ That workload has an echo rule and no tariff. [Fast quorums](../bugs/0.6.0/fast-
 
 ## Independent tests
 
-Three tests of 0.5.0, by models, found 25 new bugs, two of them of severity 1. Four further ones took the fixes, and found 22 regressions or incomplete fixes, three of severity 1. Two more took the repairs of those. The one of the books found seven bugs of severity 2, which are open and have expected failures:
-
-| Script in `tests/known_issues/cases` | Cause, by reading |
-| --- | --- |
-| `first_entry_leaves_deduction_with_former_host` | `accounting/hosts.rs` moves no correction, and `disputed_sales.rs` pays the sale's present host |
-| `takes_earnings_keeps_deduction_at_former_rate` | `disputed_sales.rs` stores the excess once |
-| `decision_on_open_session_ignores_its_close` | It prices an open session by its whole payment, and skips decided sales |
-| `late_sale_keeps_impossible_date` | `office/src/pending.rs` takes the charger's date |
-| `fast_charger_gives_former_hosts_sale_to_new_host` | `tenures.rs` and `session_index.rs` select the host by the charger's date |
-| `partly_reverted_import_leaves_renaming` | `host_renames.rs` reverts only if the return is a renaming too |
-| `takes_earnings_moves_correction_of_closed_period` | `tenures.rs` moves all open corrections |
-
-The first three are regressions of [the rule for conflicting dates](../bugs/0.6.0/phone-clock-dates-a-sale.md), and share a cause: a deduction is stored once, and is no function of the sale's present host and amount. That rule stays, because the bug before it chose a payout silently.
+Three tests of 0.5.0, by models, found 25 new bugs, two of them of severity 1. Four further ones took the fixes, and found 22 regressions or incomplete fixes, three of severity 1. Two more took the repairs of those. The one of the books found seven bugs of severity 2, which are fixed: [four of disputed sales](../bugs/0.6.0/stored-deduction.md), [a late sale's date](../bugs/0.6.0/late-sale-date.md), [a renaming](../bugs/0.6.0/partly-reverted-renaming.md) and [a moved correction](../bugs/0.6.0/moved-closed-correction.md).
 
 The one of the charger found four, which are open too. The second and the last are regressions against 0.5.0.
 

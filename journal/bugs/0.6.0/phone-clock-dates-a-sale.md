@@ -22,6 +22,6 @@
 
 **Cost.** One query of a small table per refresh. An honest host waits for the treasurer for the difference on a disputed sale: 5.00 and 0.01 in the first two cases. A disputed sale keeps the VAT rate of the charger's date.
 
-**Still open.** If the charger's date gives a sale to the former host and the signed one to the new host, the close waits for `first_entry`. The former host's tampered charger would log exactly that. A deduction stays with its host if a later `first_entry` moves the sale to another; that case has no test.
+**Still open.** If the charger's date gives a sale to the former host and the signed one to the new host, the close waits for `first_entry`. The former host's tampered charger would log exactly that.
 
 **Rejected.** Paying by the charger's date and only raising an alarm: a tampered charger would gain by default. Booking the date with the lower payout: the signed rate stays, so a night rate by day still doubles the energy at a host's own rate. Withholding part of a payout: late closes and releases assume that a payout is withheld as a whole.

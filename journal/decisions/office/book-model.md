@@ -22,6 +22,9 @@ host's earnings.
 - **The other random histories stay.** They compare VAT, each session's cost, the bank's view or lost records, which the model
   does not have.
 
+- **Wrong clocks have a generator and a model of their own,** `payout_histories`, with only the hosts' money. A wrong date
+  reorders a member's sessions, and the first model would need each one's cost. It has no time windows and no estimated handover.
+
 ## What it finds
 
 | Fix undone | Failing seeds of the 16 default ones |

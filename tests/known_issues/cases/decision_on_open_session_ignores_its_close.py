@@ -1,4 +1,4 @@
-"""The alarm for a sale with two dates states the amount of an open session's whole payment, which no close corrects.
+"""The treasurer's decision on an open session with two dates follows that session's close.
 
 Promise: TA6 (a host gets their rate for each kWh delivered), and docs/reference/hosts.md (what a close returns is
 deducted from the host).
@@ -8,9 +8,6 @@ right clock pays for 100 kWh, takes 1 kWh, and carries the payment to the office
 The treasurer books what `misdated_sales` states for a right driver's clock. With `--control` the close arrives first.
 
 Expected: the host gets 0.60.
-Actual: the host gets 10.50, and no alarm remains. The alarm had not said that the session was open.
-
-Cause: `DisputedSales::list_questions` includes open sessions, and `book_deductions` skips a sale once it is decided.
 """
 
 import re

@@ -1,4 +1,4 @@
-"""A charger with a fast clock gives the former host's sale to the new host, and the alarm says that nothing is due.
+"""The alarm asks for `first_entry` if a fast charger dates the former host's sale after the handover.
 
 Promise: O6 and TA6. docs/reference/prices.md says that `misdated_sales` lets the treasurer book what is due for a sale
 whose signed date has another host.
@@ -9,10 +9,6 @@ The treasurer books what the alarm states for a right driver's clock, or enters 
 and closes the period. With `--control` the charger's clock is always right.
 
 Expected: the former host gets 50.00.
-Actual: the alarm states 0.00 for both cases, and names neither host nor `first_entry`. The new host gets 50.00, and
-after the close `first_entry` is refused.
-
-Cause: `Tenures::mark_disputed_estimates` keeps the estimate, and `SessionIndex::advance_cursors` stores an excess of 0.
 """
 
 import re

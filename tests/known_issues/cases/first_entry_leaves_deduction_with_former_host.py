@@ -1,4 +1,4 @@
-"""`first_entry` moves a sale with two dates to the new host, but leaves its deduction with the former host.
+"""`first_entry` moves a sale with two dates to the new host together with its deduction.
 
 Promise: O6 and TA6: a former host keeps only the entries before `first_entry`, and each host gets the sale's payout.
 
@@ -8,10 +8,6 @@ buys 100 kWh. The office deducts 10.00. The treasurer then enters the handover w
 before the sale.
 
 Expected: the new host gets 60.00, and the former one nothing.
-Actual: the new host gets 70.00, and the former one owes 10.00 for a sale that is not theirs. No alarm remains.
-
-Cause: `Hosts::reattribute_sales` moves no correction, while `DisputedSales::book_decision` pays the sale's present
-host.
 """
 
 import re

@@ -1,4 +1,4 @@
-"""A late sale is booked at the charger's impossible date, although its driver has signed the right one.
+"""A late sale is booked at the date that its driver has signed, if the charger's is impossible.
 
 Promise: TA6, and docs/reference/prices.md: the books use the signed date if the charger's is impossible.
 
@@ -8,9 +8,6 @@ the treasurer accepts it, closes the period and releases whatever is withheld. W
 before the retirement, under the same clocks.
 
 Expected: the session is dated on day 10, and the host gets 60.00.
-Actual: it is dated on day 3, before its credit was granted. The payout is withheld, and its release pays 50.00.
-
-Cause: `PendingEntries::list_pending_sales` always takes the charger's minute, and ignores what `SaleChecker` selects.
 """
 
 from tampering_cooperative import DAY_S, OFFICE, require_condition, run_main

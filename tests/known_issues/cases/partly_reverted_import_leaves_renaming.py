@@ -1,4 +1,4 @@
-"""Another host keeps the own rate and VAT number of a host who gets back only one of their two chargers.
+"""A new name loses the own rate and VAT number of a host who gets back one of their two chargers.
 
 Promise: TA6, and docs/reference/hosts.md: a new name is the same host only if it takes the earnings of all of their
 chargers, and a return to the former name reverts a renaming.
@@ -8,9 +8,6 @@ Dairy with `takes_earnings`. Only `pass` was meant, so the next one gives `mill`
 imported.
 
 Expected: Dairy gets the base payout of 30.00, without a VAT number.
-Actual: Dairy gets 36.00, on a statement with Inn's VAT number and its VAT, without an alarm.
-
-Cause: `HostRenames::rename_hosts` reverts a renaming only if the return is a renaming too, which needs all chargers.
 """
 
 import json

@@ -1,4 +1,4 @@
-"""`takes_earnings` gives a sale the new host's rate, but keeps a deduction that follows from the former host's.
+"""After `takes_earnings`, the deduction of a sale with two dates follows from the new host's rate.
 
 Promise: TA6, and docs/reference/prices.md: `takes_earnings` moves rates with the sales, and a sale with two dates earns
 the lower of their payouts.
@@ -8,9 +8,6 @@ kWh at A, and the office deducts 40.00. The treasurer finds that A belongs to In
 both dates, and imports that with `takes_earnings`. With `--control` the phone's clock is right.
 
 Expected: Inn earns 50.00.
-Actual: Inn earns 10.00. The alarm states that nothing more is due if the driver's clock was right.
-
-Cause: `disputed_sales.excess_thousandths` is computed once, and `HostRates::rate_open_sales` does not update it.
 """
 
 from tampering_cooperative import DAY_S, run_main

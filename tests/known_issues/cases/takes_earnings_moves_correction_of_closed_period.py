@@ -1,4 +1,4 @@
-"""`takes_earnings` gives a new host the automatic correction for the former host's sales of a closed period.
+"""`takes_earnings` leaves the automatic correction for a closed period with the host of its sales.
 
 Promise: docs/reference/hosts.md: the correction `HOST-RATE-N` is due to the host whose closed sales earned too little.
 
@@ -8,10 +8,6 @@ charger. The treasurer then enters the new host of `mill` with `takes_earnings`,
 `--control` that import precedes the upgrade.
 
 Expected: Mountain Inn gets 72.00 in all, and the new host, who has sold nothing, gets nothing.
-Actual: Mountain Inn gets 66.00, and the new host 6.00, without an alarm.
-
-Cause: `Tenures::insert_event` gives all of the open period's corrections to the payee of a reassignment, also those in
-`rate_corrections`, which name their host.
 """
 
 import os

@@ -2,6 +2,7 @@
 //!
 //! It shows the daemon's latest health report, so a scrape never waits for the office.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -59,7 +60,7 @@ impl Metrics {
         self.add_gauge(
             ("alarm_active", "1 for each active alarm"),
             ["kind", "subject"],
-            alarms.iter().map(|alarm| ([alarm.kind.to_string(), alarm.subject.clone()], 1)),
+            BTreeSet::from_iter(alarms.iter().map(|alarm| ([alarm.kind.to_string(), alarm.subject.clone()], 1))),
         );
     }
 

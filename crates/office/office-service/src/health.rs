@@ -34,7 +34,6 @@ impl Command for GetHealth {
     fn run(self, context: &mut Context) -> anyhow::Result<HealthReport> {
         let (chargers, time) = (ListFleet.run(context)?.chargers, context.time);
         let mut alarms = context.books.list_retirement_alarms(time)?;
-        alarms.extend(list_payout_alarms(&context.books.treasury)?);
         let office = &context.books.office;
         alarms.extend(AlarmMonitor::new(office).list_alarms(time));
         if let Err(error) = context.books.require_all_records() {
@@ -52,6 +51,9 @@ impl Command for GetHealth {
         alarms.extend(crate::bank::list_payment_alarms(&context.books.treasury)?);
         alarms.sort();
         alarms.dedup_by(|alarm, previous| is_same_alarm(alarm, previous));
+        // One charger can have several, each of which needs its own decision.
+        alarms.extend(list_payout_alarms(&context.books.treasury)?);
+        alarms.sort();
         Ok(HealthReport {
             time,
             alarms,

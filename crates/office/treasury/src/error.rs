@@ -117,6 +117,11 @@ pub enum TreasuryError {
     UnknownPeriod { period: u32, open_period: u32 },
     #[error("reference={0:?} is already recorded with other values; a correction needs a new reference")]
     ReferenceReused(String),
+    #[error(
+        "amount_minor={amount_minor} is not due under reference={reference:?}, whose sales give at most \
+         max_minor={max_minor}; `office alarms` has their present amounts"
+    )]
+    AmountNotDue { reference: String, amount_minor: i32, max_minor: i64 },
     #[error("reference={reference:?} is already recorded as {recorded}")]
     PaymentConflict { reference: String, recorded: String },
     #[error("the command books nothing: it repeats an earlier one, or its amount is 0")]

@@ -73,6 +73,7 @@ impl Bookkeeper {
             let directory = self.office.get_node().get_replica().get_directory();
             cowbridge_treasury::ClosedHostRates::new(&self.treasury).correct_closed_rates(directory, time)?;
         }
+        cowbridge_treasury::DisputedSales::new(&self.treasury).book_differences(time)?;
         SessionIndex::new(&self.treasury).book_late_debts(debts_wh, time)?;
         surplus.map_or(Ok(()), |surplus| self.store_surplus_credit(surplus))?;
         ForgivenDebts::new(&self.treasury).book_forgiven_debts(time)?;

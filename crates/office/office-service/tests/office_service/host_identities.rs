@@ -162,6 +162,42 @@ fn reverted_import_leaves_no_rate_or_vat_number_with_the_mistaken_name() {
 }
 
 #[test]
+fn name_from_which_one_charger_returns_is_another_host() {
+    for names in [&["Inn"][..], &["In", "Inn"]] {
+        let mut cooperative = create_selling_cooperative(true);
+        names.iter().for_each(|name| _ = import_rows(&cooperative, &format!("C4,{name},yes,,\nC5,{name},yes,,")));
+        import_rows(&cooperative, &format!("C4,{FORMER_NAME},yes,,"));
+        assert_eq!(close_payouts(&mut cooperative), [360, 300], "{names:?}");
+        assert!(cooperative.export_period(1).contains(r#""payee":"Inn","vat_number":null"#));
+    }
+}
+
+#[test]
+fn rate_under_a_mistaken_name_needs_a_decision_if_the_chargers_return_one_by_one() {
+    let mut cooperative = create_selling_cooperative(true);
+    import_rows(&cooperative, "C4,Inn,yes,,\nC5,Inn,yes,,");
+    cooperative.call(build_host_rate("Inn", Some(38)));
+    import_rows(&cooperative, &format!("C4,{FORMER_NAME},yes,,"));
+    cooperative.assert_refusal(build_import(&format!("C5,{FORMER_NAME},yes,,")), "is_renamed");
+    import_rows(&cooperative, &format!("C5,{FORMER_NAME},yes,yes,"));
+    assert_eq!(list_host_rates(&cooperative), [(FORMER_NAME.into(), Some(38))]);
+    assert_eq!(close_payouts(&mut cooperative), [360, 360]);
+}
+
+#[test]
+fn correction_of_a_closed_period_stays_with_its_host() {
+    let mut cooperative = create_cooperative();
+    let start_time = cooperative.advance_time(0);
+    cooperative.charge_car(0, 5, 20_000);
+    cooperative.spread_updates();
+    assert_eq!(close_period(&cooperative), [600, 0]);
+    sign_legacy_records(&mut cooperative, |office, time| sign_legacy_rate(office, (start_time, Some(36)), &[5], time));
+    cooperative.spread_updates();
+    import_rows(&cooperative, "C5,Inn,yes,no,");
+    assert_eq!(close_period(&cooperative), [720, 0]);
+}
+
+#[test]
 fn returning_host_has_their_own_rate() {
     let mut cooperative = create_cooperative();
     cooperative.call(build_host_rate("Dairy", Some(36)));

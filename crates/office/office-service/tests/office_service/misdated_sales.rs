@@ -13,10 +13,12 @@ use cowbridge_treasury::DAY_S;
 use crate::abandonments::build_decision;
 use crate::cooperative::Cooperative;
 use crate::host_change_positions::plug_in_with_lags;
-use crate::host_changes::{close_period, create_cooperative, execute_sql, set_host_at};
+use crate::host_changes::{close_period, correct_host, create_cooperative, execute_sql, set_host_at};
 use crate::late_sales::retire_charger;
 use crate::retirements::list_alarm_kinds;
-use crate::tariffs::{build_assignment, build_tariff, create_priced_cooperative};
+use crate::tariffs::{
+    build_assignment, build_host_rate, build_tariff, buy_with_clock_error, create_priced_cooperative,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum BookingPath {
@@ -94,6 +96,36 @@ fn impossible_date_withholds_the_payout_on_every_path() {
             assert_eq!((has_alarm(&cooperative), sum_payouts_minor(&cooperative)), expected, "{path:?} lag_s={lag_s}");
             assert_eq!(close_period(&cooperative), [expected.1[0], 0]);
         }
+    }
+}
+
+#[test]
+fn release_stays_with_its_host_when_another_takes_the_earnings() {
+    let cooperative = create_sale(30 * DAY_S, BookingPath::Final);
+    assert_eq!(close_period(&cooperative), [0, 0]);
+    assert_eq!(cooperative.call(ReleasePayout { charger: "C5".into(), is_forfeited: false }), 270);
+    correct_host(&cooperative, "Inn");
+    assert_eq!(close_period(&cooperative), [270, 0]);
+}
+
+#[test]
+fn signed_date_replaces_an_impossible_one_on_every_path() {
+    for path in PATHS {
+        let mut cooperative = create_cooperative();
+        set_host_at(&cooperative, "Dairy", 0);
+        cooperative.plug_in(0, 5, 0);
+        cooperative.advance_time(35 * DAY_S);
+        cooperative.call(build_host_rate("Dairy", Some(36)));
+        cooperative.advance_time(5 * DAY_S);
+        cooperative.spread_updates();
+        cooperative.buy_credit(0, ChargerId(5), "B", "4.00");
+        cooperative.visit_office(0);
+        let time = cooperative.advance_time(0) / 60 * 60 + 60;
+        assert_eq!(buy_with_clock_error(&mut cooperative, 0, 9_000, -30 * DAY_S), Some(9_000));
+        book_sale(&mut cooperative, 9_000, path);
+        assert_eq!(cooperative.get_statement(0, None).sessions[0].start_time, time, "{path:?}");
+        assert!(!has_alarm(&cooperative), "{path:?}");
+        assert_eq!(close_period(&cooperative), [324, 0], "{path:?}");
     }
 }
 

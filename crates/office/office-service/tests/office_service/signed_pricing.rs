@@ -1,5 +1,6 @@
 //! The books of sales whose rate and date the driver has signed.
 
+use cowbridge_office_service::health::GetHealth;
 use cowbridge_office_service::money::CorrectPayout;
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::{Correction, DAY_S};
@@ -87,13 +88,26 @@ fn get_last_sequence(cooperative: &Cooperative) -> u32 {
     cooperative.phones[0].list_receipts().unwrap().iter().map(|it| it.receipt.terms.sequence).max().unwrap()
 }
 
+/// Returns the reference and the message of each alarm that asks for a decision on disputed sales.
+pub fn list_questions(cooperative: &Cooperative) -> Vec<(String, String)> {
+    let messages = cooperative.call(GetHealth).alarms.into_iter().map(|alarm| alarm.message);
+    let parse_question = |message: String| {
+        Some((format!("SALES-{}", message.split_once("--reference=SALES-")?.1.split_once('`')?.0), message))
+    };
+    messages.filter_map(parse_question).collect()
+}
+
+pub fn build_sales_decision(charger: &str, reference: &str, amount_minor: i32) -> CorrectPayout {
+    let correction = Correction { reference: reference.into(), reason: "clock checked".into() };
+    CorrectPayout { charger: charger.into(), amount_minor, correction }
+}
+
 /// Decides the disputed sales of C5 up to `sequence`. Repeating the command must change nothing.
 #[track_caller]
 fn decide_sales(cooperative: &Cooperative, sequence: u32, amount_minor: i32) {
     assert!(has_misdated_sale(cooperative));
     for _ in 0..2 {
-        let correction = Correction { reference: format!("sales-5-{sequence}"), reason: "clock checked".into() };
-        cooperative.call(CorrectPayout { charger: "C5".into(), amount_minor, correction });
+        cooperative.call(build_sales_decision("C5", &format!("sales-5-{sequence}"), amount_minor));
     }
     assert!(!has_misdated_sale(cooperative));
 }
@@ -207,4 +221,49 @@ fn signed_date_with_another_price_and_the_same_payout_is_put_to_the_treasurer() 
     cooperative.spread_updates();
     decide_sales(&cooperative, get_last_sequence(&cooperative), 0);
     assert_eq!(close_period(&cooperative), [40, 0]);
+}
+
+/// C5 is three hours ahead at a sale of 4.50, which precedes the handover by an hour.
+#[test]
+fn sale_that_a_fast_charger_dates_after_a_handover_can_return_to_the_former_host() {
+    for (is_closed, has_reading) in [(false, true), (false, false), (true, false)] {
+        let mut cooperative = create_priced_cooperative();
+        set_host_at(&cooperative, "Dairy", 0);
+        cooperative.visit_office(0);
+        assert_eq!(buy_with_clock_errors(&mut cooperative, 0, 10_000, [0, 3 * HOUR_S]), Some(15_000));
+        let sequence = get_last_sequence(&cooperative);
+        cooperative.advance_time(HOUR_S);
+        set_host(&cooperative, "Inn");
+        cooperative.advance_time(3 * HOUR_S);
+        cooperative.spread_updates();
+        if is_closed {
+            assert_eq!(close_period(&cooperative), [0, 450]);
+        }
+        let (_, message) = list_questions(&cooperative).remove(0);
+        for text in ["and -4.50 more if the drivers' were", "the former host Dairy", "first_entry"] {
+            assert!(message.contains(text), "{message}");
+        }
+        if has_reading {
+            set_host_at(&cooperative, "Inn", sequence + 1);
+        } else {
+            decide_sales(&cooperative, sequence, -450);
+        }
+        assert!(!has_misdated_sale(&cooperative));
+        assert_eq!(close_period(&cooperative), [450, 0], "is_closed={is_closed} has_reading={has_reading}");
+        cooperative.close_session(5, sequence, 4_000);
+        cooperative.spread_updates();
+        assert_eq!(close_period(&cooperative), [180, 0], "is_closed={is_closed} has_reading={has_reading}");
+    }
+}
+
+#[test]
+fn amount_of_an_alarm_that_a_close_has_outdated_is_refused() {
+    let mut cooperative = create_sale_after_change(35, [0, -7 * DAY_S]);
+    let (sequence, (reference, message)) = (get_last_sequence(&cooperative), list_questions(&cooperative).remove(0));
+    assert!(message.contains("0.50 more if the drivers' were"), "{message}");
+    cooperative.close_session(5, sequence, 4_000);
+    cooperative.spread_updates();
+    cooperative.assert_refusal(build_sales_decision("C5", &reference, 50), "max_minor=20");
+    decide_sales(&cooperative, sequence, 20);
+    assert_eq!(close_period(&cooperative), [140, 0]);
 }

@@ -14,7 +14,7 @@ use cowbridge_office_service::tariffs::{
     AssignTariff, ImportTariffs, ListNamedTariffs, SetTariff, WithdrawTariff, parse_window,
 };
 use cowbridge_phone::{PhoneContact, PlugIn, PriceLimit};
-use cowbridge_protocol::TariffPrices;
+use cowbridge_protocol::{ReceiptTerms, TariffPrices};
 use cowbridge_sync::DEFAULT_WINDOW_BYTES;
 use cowbridge_treasury::{Account, DAY_S};
 
@@ -89,10 +89,21 @@ pub fn buy_with_clock_errors(
     cooperative: &mut Cooperative,
     phone: usize,
     requested_wh: u32,
-    [phone_error_s, clock_error_s]: [i64; 2],
+    errors_s: [i64; 2],
 ) -> Option<u32> {
+    buy_at_charger(cooperative, phone, 5, requested_wh, errors_s).map(|terms| terms.paid_wh)
+}
+
+/// Like [`buy_with_clock_errors`], at any `charger`.
+pub fn buy_at_charger(
+    cooperative: &mut Cooperative,
+    phone: usize,
+    charger: usize,
+    requested_wh: u32,
+    [phone_error_s, clock_error_s]: [i64; 2],
+) -> Option<ReceiptTerms> {
     let (time, window_bytes) = (cooperative.advance_time(60), DEFAULT_WINDOW_BYTES);
-    let (phone, charger) = (&mut cooperative.phones[phone], &mut cooperative.chargers[5]);
+    let (phone, charger) = (&mut cooperative.phones[phone], &mut cooperative.chargers[charger]);
     let mut link = BlockingContact::connect(charger, window_bytes, time + clock_error_s).unwrap();
     let (mut contact, mut bytes) =
         PhoneContact::begin(phone, PlugIn { time: time + phone_error_s, requested_wh, connector: 0, window_bytes })
@@ -103,7 +114,7 @@ pub fn buy_with_clock_errors(
     }
     link.disconnect(charger, time + clock_error_s).unwrap();
     phone.mark_outcome_seen(contact.get_outcome()).unwrap();
-    Some(contact.get_outcome().sale.clone()?.unwrap().terms.paid_wh)
+    Some(contact.get_outcome().sale.clone()?.unwrap().terms)
 }
 
 pub fn list_host_rates(cooperative: &Cooperative) -> Vec<(String, Option<u32>)> {

@@ -12,7 +12,7 @@ use crate::accounting::host_renames::HostRenames;
 use crate::accounting::hosts::Hosts;
 use crate::accounting::rate_corrections::RateDifference;
 use crate::accounting::sales::Session;
-use crate::{HostRates, Prices, RateCorrections, Result, SaleTermIndex, Tenures, Treasury};
+use crate::{DisputedSales, HostRates, Prices, RateCorrections, Result, SaleTermIndex, Tenures, Treasury};
 
 #[derive(Deserialize)]
 struct ClosedSale {
@@ -94,6 +94,7 @@ impl<'a> ClosedHostRates<'a> {
             let sql = "REPLACE INTO stated_host_rates VALUES (?, ?, ?, ?, 0)";
             self.treasury.execute(sql, (charger, session.sequence, rate, rate != booked_rate))?;
             if rate != booked_rate {
+                DisputedSales::new(self.treasury).mark_changed_sales(charger, session.sequence)?;
                 self.treasury
                     .execute("INSERT INTO unsettled_host_rates VALUES (?, ?, ?)", (charger, session.sequence, payee))?;
             }

@@ -14,7 +14,7 @@ use crate::accounting::host_schedules::{RateDecisions, compute_hostless_key, fin
 use crate::accounting::hosts::Hosts;
 use crate::accounting::legacy_host_rates::convert_records;
 use crate::accounting::sales::Session;
-use crate::{Payouts, RateSchedule, Result, SaleTermIndex, Tenures, Treasury, compute_host_key};
+use crate::{DisputedSales, Payouts, RateSchedule, Result, SaleTermIndex, Tenures, Treasury, compute_host_key};
 
 /// Returns the events that give each host of `schedules` exactly that schedule. They are in the order of their start
 /// times, so that the newest rate applies if a renaming merges two schedules.
@@ -193,9 +193,14 @@ impl<'a> HostRates<'a> {
     pub fn update_rates(self, office: &Office, time: i64) -> Result<()> {
         self.read_public_records(office)?;
         let change_times = self.apply_events()?;
-        if !self.has_rates()? {
-            return Ok(());
+        if self.has_rates()? {
+            self.rate_changed_chargers(&change_times, time)?;
         }
+        DisputedSales::new(self.treasury).book_differences(time)
+    }
+
+    /// `change_times` come from [`Self::apply_events`].
+    fn rate_changed_chargers(self, change_times: &HashMap<String, i64>, time: i64) -> Result<()> {
         let sql = "SELECT charger, 0 FROM chargers JOIN sites USING (name) LEFT JOIN rated_hosts USING (charger)
                    WHERE sites.payee IS NOT rated_hosts.payee";
         let mut start_times = BTreeMap::<ChargerId, i64>::from_iter(self.treasury.query_rows(sql, [])?);
@@ -214,6 +219,7 @@ impl<'a> HostRates<'a> {
             let sql = "REPLACE INTO rated_hosts SELECT charger, payee, 0 FROM chargers JOIN sites USING (name)
                        WHERE charger = ? AND payee NOT NULL";
             self.treasury.execute(sql, [charger])?;
+            DisputedSales::new(self.treasury).mark_changed_sales(charger, 0)?;
             if self.rate_open_sales(charger, start_time)? {
                 Hosts::new(self.treasury).reattribute_sales(charger)?;
             }

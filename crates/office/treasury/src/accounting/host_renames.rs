@@ -1,7 +1,7 @@
 //! Tells a corrected name from another host. `takes_earnings` can mean either, and only under a corrected name does a host
 //! keep their rates and VAT number.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cowbridge_office::{HostEvent, HostEventKind};
 use cowbridge_protocol::ChargerId;
@@ -55,7 +55,9 @@ impl<'a> HostRenames<'a> {
         Ok(match () {
             _ if compute_host_key(former_payee) == compute_host_key(payee) => HostIdentity::Same,
             _ if has_charger_left => HostIdentity::Different,
-            _ if self.find_rename_time(payee, former_payee)?.is_some() => HostIdentity::Same,
+            _ if self.find_rename_chain(payee, former_payee)?.is_some() => HostIdentity::Same,
+            // The chargers return in several imports, the first of which has reverted the renaming.
+            _ if self.list_new_names(payee)?.iter().any(|name| name == former_payee) => HostIdentity::Ambiguous,
             _ if is_known_host => HostIdentity::Different,
             _ if is_divided => HostIdentity::Ambiguous,
             _ => HostIdentity::Same,
@@ -95,12 +97,37 @@ impl<'a> HostRenames<'a> {
         }
     }
 
-    /// Takes from `payee` what a renaming of `former_payee` has given them, if there is one. Returns `false`, and changes
-    /// nothing, if a closed period has paid `payee` since.
-    fn revert_rename(self, former_payee: &str, payee: &str, time: i64) -> Result<bool> {
-        if self.find_rename_time(former_payee, payee)?.is_none() {
-            return Ok(true);
+    /// Returns the names from `former_payee` to `payee`, if renamings that stand connect the two.
+    fn find_rename_chain(self, former_payee: &str, payee: &str) -> Result<Option<Vec<String>>> {
+        let (mut chains, mut names) = (VecDeque::from([vec![former_payee.to_owned()]]), BTreeSet::new());
+        while let Some(chain) = chains.pop_front() {
+            let name = &chain[chain.len() - 1];
+            if name == payee {
+                return Ok(Some(chain));
+            }
+            for next_name in self.list_new_names(name)? {
+                if self.find_rename_time(name, &next_name)?.is_some() && names.insert(next_name.clone()) {
+                    chains.push_back([&chain[..], &[next_name]].concat());
+                }
+            }
         }
+        Ok(None)
+    }
+
+    /// Includes those of reverted renamings.
+    fn list_new_names(self, former_payee: &str) -> Result<Vec<String>> {
+        let sql = "SELECT DISTINCT kind ->> '$.Rename.payee' FROM host_rate_events WHERE kind ->> '$.Rename.former_payee' = ?";
+        self.treasury.query_rows(sql, [former_payee])
+    }
+
+    fn append_rename(self, former_payee: &str, payee: &str, is_reverted: bool, time: i64) -> Result<()> {
+        let kind = HostEventKind::Rename { former_payee: former_payee.into(), payee: payee.into(), is_reverted };
+        HostRates::new(self.treasury).append_event(kind, time)
+    }
+
+    /// Takes from the later `names` what renamings have passed on from the first. Returns `false`, and changes nothing,
+    /// if a closed period has paid one of them since.
+    fn revert_renames(self, names: &[String], time: i64) -> Result<bool> {
         let sql = format!(
             "{REASSIGNMENTS_SQL}
              SELECT EXISTS (SELECT 1 FROM rate_corrections WHERE payee = ?2)
@@ -108,11 +135,15 @@ impl<'a> HostRenames<'a> {
                         SELECT max(period) FROM reassignments JOIN former_hosts USING (charger)
                         WHERE former_payee = ?1 AND reassignments.payee = ?2 AND handover_time < time))"
         );
-        if self.treasury.query_row(&sql, (former_payee, payee))? {
-            return Ok(false);
+        for pair in names.windows(2) {
+            if self.treasury.query_row(&sql, (&pair[0], &pair[1]))? {
+                return Ok(false);
+            }
         }
-        let kind = HostEventKind::Rename { former_payee: former_payee.into(), payee: payee.into(), is_reverted: true };
-        HostRates::new(self.treasury).append_event(kind, time).map(|()| true)
+        names.windows(2).rev().try_for_each(|pair| self.append_rename(&pair[0], &pair[1], true, time))?;
+        // The later names are still one host's.
+        names.windows(2).skip(1).try_for_each(|pair| self.append_rename(&pair[0], &pair[1], false, time))?;
+        Ok(true)
     }
 
     /// Appends an event for each host that an import has renamed. `events` are those of the import, and `answers` has
@@ -155,21 +186,22 @@ impl<'a> HostRenames<'a> {
                 }
                 (answer, identity) => answer.unwrap_or(identity == HostIdentity::Same),
             };
-            if answer == Some(false) && !self.revert_rename(&former_payee, &payee, time)? {
+            let mistaken_names = self.find_rename_chain(&payee, &former_payee)?;
+            if answer == Some(false)
+                && self.find_rename_time(&former_payee, &payee)?.is_some()
+                && !self.revert_renames(&[former_payee.clone(), payee.clone()], time)?
+            {
                 return Err(HostError::ClosedRename { former_payee, payee }.into());
             }
             let sql = "SELECT max(time) FROM host_events WHERE kind ->> '$.Reassignment.payee' = ?";
             let reassignment_time: i64 = self.treasury.query_row(sql, [&payee])?;
             if is_renamed && self.find_rename_time(&former_payee, &payee)? < Some(reassignment_time) {
-                let kind = HostEventKind::Rename {
-                    former_payee: former_payee.clone(),
-                    payee: payee.clone(),
-                    is_reverted: false,
-                };
-                HostRates::new(self.treasury).append_event(kind, time.max(reassignment_time))?;
-                // A host who returns to their name leaves nothing with the mistaken one.
-                self.revert_rename(&payee, &former_payee, time)?;
+                self.append_rename(&former_payee, &payee, false, time.max(reassignment_time))?;
                 renamed_payees.insert(payee);
+            }
+            // A host who gets any charger's earnings back leaves nothing with the mistaken name.
+            if let Some(names) = mistaken_names {
+                self.revert_renames(&names, time)?;
             }
         }
         Ok(renamed_payees)

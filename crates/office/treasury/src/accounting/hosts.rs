@@ -58,6 +58,12 @@ pub enum HostError {
     ClosedRename { former_payee: String, payee: String },
 }
 
+/// Omits the tenures that a reading ends before `session`. It also ends the earlier ones, whatever their dates say.
+fn list_possible_tenures<'t>(tenures: &'t [Tenure], session: &Session) -> &'t [Tenure] {
+    let has_ended = |it: &Tenure| it.basis == Basis::Reading && !it.ends_after(session.sequence, session.start_time);
+    &tenures[tenures.iter().rposition(has_ended).map_or(0, |index| index + 1)..]
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Hosts<'a> {
     treasury: &'a Treasury,
@@ -209,9 +215,7 @@ impl<'a> Hosts<'a> {
             return Ok(None);
         }
         let ends_later = |host: &Tenure| host.ends_after(session.sequence, session.start_time);
-        // A reading also ends the earlier tenures, whatever their dates say.
-        let last_ended = hosts.iter().rposition(|host| host.basis == Basis::Reading && !ends_later(host));
-        let host = hosts[last_ended.map_or(0, |index| index + 1)..].iter().find(|host| ends_later(host));
+        let host = list_possible_tenures(hosts, session).iter().find(|host| ends_later(host));
         let get_payee = |host| Tenures::new(self.treasury).get_sale_payee(host, session.sequence);
         if is_late_close {
             // A charger that had no host at the close has the recipient of its late statement.
@@ -230,6 +234,14 @@ impl<'a> Hosts<'a> {
             }
         }
         host.map(get_payee).transpose()
+    }
+
+    /// Returns the former host that had the charger at `time`, if only an estimate ends their tenure before `session`.
+    pub fn find_estimated_payee(self, hosts: &[Tenure], session: &Session, time: i64) -> Result<Option<String>> {
+        let hosts = list_possible_tenures(hosts, session).iter();
+        let mut ended = hosts.take_while(|host| !host.ends_after(session.sequence, session.start_time));
+        let host = ended.find(|host| host.basis == Basis::Estimate && time <= host.end_time);
+        host.map(|host| Tenures::new(self.treasury).get_sale_payee(host, session.sequence)).transpose()
     }
 
     /// Returns the host that was credited with a booked session whose close came later, or `None` for the only one.

@@ -195,6 +195,22 @@ impl<'a> Payouts<'a> {
         }
     }
 
+    /// Gives the open period's corrections for a host's sales to that host, whoever has the charger or has taken earnings.
+    pub(crate) fn attribute_host_corrections(self, charger: ChargerId) -> Result<()> {
+        let hosts_sql = "WITH hosts AS (SELECT reference, payee FROM rate_corrections WHERE charger = ?1
+                                        UNION ALL SELECT reference, payee FROM date_corrections WHERE charger = ?1)";
+        for sql in [
+            "DELETE FROM former_host_earnings
+             WHERE period IN open_period AND charger = ?1 AND reference IN (SELECT reference FROM hosts)",
+            "INSERT INTO former_host_earnings SELECT period, charger, payee, NULL, reference, 0, 0, amount_minor, 0, 0, 0
+             FROM hosts CROSS JOIN payout_corrections USING (reference)
+             WHERE period IN open_period AND payee != (SELECT payee FROM chargers JOIN sites USING (name) WHERE charger = ?1)",
+        ] {
+            self.treasury.execute(&format!("{hosts_sql} {sql}"), [charger])?;
+        }
+        Ok(())
+    }
+
     /// Withholds the unpaid payouts of chargers that were convicted after the close, or whose misdated sales were found
     /// after it. A payout that holds a release has been decided on.
     pub fn withhold_unpaid_payouts(self, time: i64) -> Result<()> {

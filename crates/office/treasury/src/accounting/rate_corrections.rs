@@ -33,7 +33,8 @@ impl<'a> RateCorrections<'a> {
     fn is_certain(self, difference: &RateDifference) -> Result<bool> {
         let sql = "SELECT EXISTS (SELECT 1 FROM rate_corrections WHERE (charger, period, payee) = (?1, ?2, ?3) AND is_automatic),
                           EXISTS (SELECT 1 FROM payout_corrections WHERE period >= ?2
-                                  AND reference NOT IN (SELECT reference FROM rate_corrections WHERE is_automatic)
+                                  AND reference NOT IN (SELECT reference FROM rate_corrections WHERE is_automatic
+                                                        UNION ALL SELECT reference FROM date_corrections)
                                   AND charger IN (SELECT ?1 UNION SELECT charger FROM chargers JOIN sites USING (name) WHERE payee = ?3
                                                   UNION SELECT charger FROM former_hosts WHERE ?3 IN (payee, original_payee)))
                           OR EXISTS (SELECT 1 FROM payouts WHERE charger = ?1 AND period = ?2 AND withheld_minor != 0)

@@ -286,6 +286,10 @@ impl<'a> Sales<'a> {
         crate::Tenures::new(self.treasury).estimate_positions(sessions, time)?;
         crate::HostRates::new(self.treasury).rate_new_sales(sessions)?;
         Hosts::new(self.treasury).attribute_sales(sessions, late_closes)?;
+        let first_sessions = sessions.chunk_by(|left, right| left.charger == right.charger).map(|log| &log[0]);
+        for session in first_sessions.chain(late_closes) {
+            crate::DisputedSales::new(self.treasury).mark_changed_sales(session.charger, session.sequence)?;
+        }
         self.value_sales(sessions, late_closes, time)?;
         crate::SaleTermIndex::new(self.treasury).book_sales(sessions, late_closes)
     }

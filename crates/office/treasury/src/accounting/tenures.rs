@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounting::hosts::Hosts;
 use crate::accounting::sales::Session;
-use crate::{Result, Treasury};
+use crate::{DisputedSales, Result, Treasury};
 
 /// A session's start time is rounded down to this.
 const START_TIME_RESOLUTION_S: i64 = 60;
@@ -201,7 +201,9 @@ impl<'a> Tenures<'a> {
                 self.split_tenure(charger, payee, *held_length, event.time, time)?
             }
             HostEventKind::Reassignment { former_payee, payee, .. } => {
-                let sql = "UPDATE former_host_earnings SET payee = ? WHERE period IN open_period AND charger = ? AND payee = ?";
+                // A release is the payout of a closed period.
+                let sql = "UPDATE former_host_earnings SET payee = ?
+                           WHERE period IN open_period AND charger = ? AND payee = ? AND released_minor = 0";
                 self.treasury.execute(sql, (payee, charger, former_payee))?;
             }
             HostEventKind::Position { .. }
@@ -294,6 +296,8 @@ impl<'a> Tenures<'a> {
             [charger],
         )?;
         self.attribute_corrections(charger, &events)?;
+        DisputedSales::new(self.treasury).attribute_corrections(charger)?;
+        DisputedSales::new(self.treasury).mark_changed_sales(charger, 0)?;
         crate::HostRates::new(self.treasury).rate_open_sales(charger, i64::MIN)?;
         // Makes `HostRates::update_rates` accrue the payouts.
         self.treasury.execute("DELETE FROM rated_hosts WHERE charger = ?", [charger])?;
@@ -344,24 +348,11 @@ impl<'a> Tenures<'a> {
         Ok(())
     }
 
-    /// Marks the estimates for which the `booked_time` and the `other_time` of a sale are on different sides of the
-    /// handover. An estimate stands if the charger's date is booked and gives the sale to the new host, who had no control
-    /// of the charger before. Returns whether that has happened.
-    pub(crate) fn mark_disputed_estimates(
-        self,
-        (charger, sequence): (ChargerId, u32),
-        [booked_time, other_time]: [i64; 2],
-        is_booked_by_charger: bool,
-    ) -> Result<bool> {
-        let sql = "UPDATE former_hosts SET basis = iif(?5 AND ?3 > end_time, basis, 'doubt')
-             WHERE charger = ?1 AND basis = 'estimate' AND ?2 BETWEEN held_length AND coalesce(end_sequence, ?2)
-             AND (?3 <= end_time) != (?4 <= end_time) RETURNING basis = 'estimate'";
-        let row = (charger, sequence, booked_time, other_time, is_booked_by_charger);
-        Ok(self.treasury.query_rows::<bool>(sql, row)?.contains(&true))
-    }
-
     /// Marks the estimates that rest on a misdated sale of the open period, or that the clock offset which the charger
     /// reports would change. That offset comes from anonymous visitors, so it may ask for a reading but never moves money.
+    ///
+    /// Also marks an estimate if the two dates of a sale are on different sides of the handover, unless the charger's date
+    /// is booked and gives the sale to the new host, who had no control of the charger before.
     ///
     /// Also marks each handover that may repeat a lost change of release 0.4.0: all that follow it, up to the end of the
     /// first period that has one.
@@ -377,6 +368,11 @@ impl<'a> Tenures<'a> {
              WHERE chargers.charger = tenure.charger AND basis = 'estimate' AND (
                  EXISTS (SELECT 1 FROM misdated_sales WHERE charger = tenure.charger AND period IN open_period
                          AND sequence BETWEEN tenure.held_length AND coalesce(end_sequence, sequence))
+                 OR EXISTS (SELECT 1 FROM other_dates AS other CROSS JOIN sessions USING (charger, sequence)
+                            WHERE other.charger = tenure.charger AND period IN open_period
+                            AND other.sequence BETWEEN tenure.held_length AND coalesce(end_sequence, other.sequence)
+                            AND (start_time <= end_time) != (other_time <= end_time)
+                            AND NOT (is_signed AND start_time > end_time))
                  OR clock_offset_minutes != 0 AND EXISTS (
                      SELECT 1 FROM sessions NOT INDEXED
                      WHERE charger = tenure.charger AND sequence >= tenure.held_length AND period IN open_period

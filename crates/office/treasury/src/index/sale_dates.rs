@@ -7,10 +7,10 @@ use std::ops::RangeInclusive;
 use cowbridge_ledger::{LogState, PostingKind};
 use cowbridge_node::{AppliedEntry, RateReader};
 use cowbridge_office::{Office, OfficeError, PendingEntries};
-use cowbridge_protocol::{ChargerId, ChargerTariffs, RateId, compute_host_earnings};
+use cowbridge_protocol::{ChargerId, ChargerTariffs, RateId, SaleTerms};
 
-use crate::accounting::money::Tariffs;
-use crate::{DAY_S, DisputedSales, NetworkReports, Payouts, Prices, Result, Treasury};
+use crate::accounting::disputed_sales::OtherDate;
+use crate::{DAY_S, DisputedSales, NetworkReports, Payouts, Result, SaleTermIndex, Treasury};
 
 /// Covers drift, and a clock that is set to the wrong time zone.
 const CLOCK_TOLERANCE_S: i64 = DAY_S;
@@ -19,12 +19,20 @@ const CLOCK_TOLERANCE_S: i64 = DAY_S;
 pub(crate) struct CheckedSale {
     /// The charger's date, or the driver's if the office can rule out the charger's.
     pub start_time: i64,
-    /// The other party's date, if the two differ and the driver's can be right.
-    pub other_time: Option<i64>,
-    /// See [`SaleChecker::compute_excess_thousandths`].
-    pub excess_thousandths: Option<i64>,
-    pub rate_id: Option<RateId>,
+    /// `None` if the two dates are equal, or if the driver's is ignored.
+    pub other_date: Option<OtherDate>,
+    pub terms: SaleTerms,
     pub is_plausible: bool,
+}
+
+impl CheckedSale {
+    /// Call it before the sale is booked. It replaces what the same entry has stored as a late sale.
+    pub fn store_terms(&self, treasury: &Treasury, charger: ChargerId, sequence: u32) -> Result<()> {
+        let index = SaleTermIndex::new(treasury);
+        let Some(other_date) = &self.other_date else { return index.store_terms(charger, sequence, &self.terms) };
+        DisputedSales::new(treasury).store_other_date(charger, sequence, other_date)?;
+        index.replace_terms(charger, sequence, &self.terms)
+    }
 }
 
 /// Checks the entries of one log, in their order. Every sale that is booked passes through [`Self::check_entry`].
@@ -32,8 +40,6 @@ pub(crate) struct SaleChecker<'a> {
     office: &'a Office,
     /// Between the office's clock and that of its validators, so that neither alone puts a date in the future.
     present: RangeInclusive<i64>,
-    booking_time: i64,
-    prices: &'a Tariffs,
     tariffs: ChargerTariffs<'a>,
     rates: RateReader<'a>,
     /// When the office signed the newest grant that the entries so far cite.
@@ -41,44 +47,15 @@ pub(crate) struct SaleChecker<'a> {
 }
 
 impl<'a> SaleChecker<'a> {
-    pub fn new(
-        office: &'a Office,
-        prices: &'a Tariffs,
-        charger: ChargerId,
-        present: RangeInclusive<i64>,
-        booking_time: i64,
-        citation_time: i64,
-    ) -> Self {
+    pub fn new(office: &'a Office, charger: ChargerId, present: RangeInclusive<i64>, citation_time: i64) -> Self {
         let replica = office.get_node().get_replica();
         let (tariffs, rates) =
             (replica.get_directory().get_charger_tariffs(charger), RateReader::new(replica, charger));
-        Self { office, present, booking_time, prices, tariffs, rates, citation_time }
+        Self { office, present, tariffs, rates, citation_time }
     }
 
     fn is_plausible_date(&self, start_time: i64) -> bool {
         (self.citation_time - CLOCK_TOLERANCE_S..=self.present.end() + CLOCK_TOLERANCE_S).contains(&start_time)
-    }
-
-    /// Returns what `paid_wh` earns more at the charger's time and rate than at the driver's, or `None` if the driver's
-    /// changes nothing. A signed time before the citation can only lower the payout: the charger may have logged the
-    /// payment late.
-    fn compute_excess_thousandths(
-        &self,
-        paid_wh: u32,
-        [entry_sale, signed_sale]: [(i64, Option<RateId>); 2],
-    ) -> Option<i64> {
-        let resolve_terms = self.tariffs.resolve_terms();
-        let [(entry_thousandths, entry_pricing), (signed_thousandths, signed_pricing)] =
-            [entry_sale, signed_sale].map(|(time, rate_id)| {
-                let terms = resolve_terms(rate_id, time);
-                let price = self.prices.get_by_id(self.prices.find_session_id(time, self.booking_time));
-                let earnings = compute_host_earnings(paid_wh, &terms, price.payout_minor_per_kwh);
-                (earnings.payout_thousandths, (terms.rate, price.vat_basis_points))
-            });
-        let excess_thousandths = entry_thousandths - signed_thousandths;
-        let has_difference = excess_thousandths != 0 || entry_pricing != signed_pricing;
-        (excess_thousandths > 0 || has_difference && self.is_plausible_date(signed_sale.0))
-            .then_some(excess_thousandths)
     }
 
     /// Returns the rate at `signed_time` of the connector that has `rate_id` at `entry_time`.
@@ -92,15 +69,15 @@ impl<'a> SaleChecker<'a> {
     /// it then earns no more than the driver's would.
     fn check_payment(
         &self,
-        paid_wh: u32,
         rate_id: Option<RateId>,
         [entry_time, signed_time]: [i64; 2],
         is_clock_unset: bool,
     ) -> CheckedSale {
         let is_rate_plausible = |time| self.tariffs.is_plausible_selection(rate_id, time, is_clock_unset);
-        let is_plausible = self.is_plausible_date(entry_time) && is_rate_plausible(entry_time);
-        let sale =
-            CheckedSale { start_time: entry_time, other_time: None, excess_thousandths: None, rate_id, is_plausible };
+        let (is_plausible, resolve_terms) =
+            (self.is_plausible_date(entry_time) && is_rate_plausible(entry_time), self.tariffs.resolve_terms());
+        let terms = resolve_terms(rate_id, entry_time);
+        let sale = CheckedSale { start_time: entry_time, other_date: None, terms, is_plausible };
         // No charger can make a payment arrive before it was signed, so such a date is the phone's error.
         if signed_time == entry_time || signed_time > self.present.end() + CLOCK_TOLERANCE_S {
             return sale;
@@ -110,12 +87,19 @@ impl<'a> SaleChecker<'a> {
                 true => rate_id,
                 false => self.find_signed_rate_id(rate_id, entry_time, signed_time),
             };
-            let excess_thousandths =
-                self.compute_excess_thousandths(paid_wh, [(entry_time, rate_id), (signed_time, signed_rate_id)]);
-            CheckedSale { other_time: Some(signed_time), excess_thousandths, ..sale }
+            let (is_plausible, terms) =
+                (self.is_plausible_date(signed_time), resolve_terms(signed_rate_id, signed_time));
+            CheckedSale {
+                other_date: Some(OtherDate { time: signed_time, is_signed: true, is_plausible, terms }),
+                ..sale
+            }
         } else if self.is_plausible_date(signed_time) {
-            let is_plausible = is_rate_plausible(signed_time);
-            CheckedSale { start_time: signed_time, other_time: Some(entry_time), is_plausible, ..sale }
+            CheckedSale {
+                start_time: signed_time,
+                other_date: Some(OtherDate { time: entry_time, is_signed: false, is_plausible, terms }),
+                terms: resolve_terms(rate_id, signed_time),
+                is_plausible: is_rate_plausible(signed_time),
+            }
         } else {
             sale
         }
@@ -135,12 +119,12 @@ impl<'a> SaleChecker<'a> {
                     let time = time.filter(|&time| time <= self.present.start() + CLOCK_TOLERANCE_S);
                     self.citation_time = self.citation_time.max(time.unwrap_or(0));
                 }
-                PostingKind::Payment { amount_wh } => {
+                PostingKind::Payment { .. } => {
                     let rate_id = self.rates.read_rate_id(entry.sequence);
                     let rate_id = rate_id.map_err(|_| OfficeError::LedgerIncomplete { log_count: 1 })?;
                     let offset_minutes = entry.state.get_last_report().map_or(0, |it| it.report.clock_offset_minutes);
                     let is_clock_unset = entry_time + 60 * i64::from(offset_minutes) <= roster_time;
-                    sale = Some(self.check_payment(amount_wh, rate_id, [entry_time, signed_time], is_clock_unset));
+                    sale = Some(self.check_payment(rate_id, [entry_time, signed_time], is_clock_unset));
                 }
                 _ => {}
             }
@@ -172,19 +156,17 @@ impl<'a> MisdatedSales<'a> {
 
     /// Checks each late sale once, while the office holds its entry. Call it before late sales are booked.
     pub fn check_late_sales(self, office: &Office, time: i64) -> Result<()> {
-        let sql = "SELECT charger, sequence, late.start_time, close_time
+        let sql = "SELECT charger, sequence, late.start_time, close_time, sessions.charger NOT NULL
                    FROM late_sales AS late LEFT JOIN sessions USING (charger, sequence) LEFT JOIN periods USING (period)
                    WHERE (charger, sequence) NOT IN (SELECT charger, sequence FROM late_sale_checks)";
-        let mut logs = BTreeMap::<ChargerId, BTreeMap<u32, (i64, Option<i64>)>>::new();
-        for (charger, sequence, start_time, close_time) in self.treasury.query_rows(sql, [])? {
-            logs.entry(charger).or_default().insert(sequence, (start_time, close_time));
+        let mut logs = BTreeMap::<ChargerId, BTreeMap<u32, (i64, Option<i64>, bool)>>::new();
+        for (charger, sequence, start_time, close_time, is_booked) in self.treasury.query_rows(sql, [])? {
+            logs.entry(charger).or_default().insert(sequence, (start_time, close_time, is_booked));
         }
         let (replica, present) =
             (office.get_node().get_replica(), NetworkReports::new(self.treasury).bound_time(time)?);
-        let prices = Prices::new(self.treasury).load_tariffs()?;
         for (charger, sales) in logs.into_iter().filter(|&(charger, _)| replica.has_log(charger)) {
-            let (mut checker, mut results) =
-                (SaleChecker::new(office, &prices, charger, present.clone(), time, 0), Vec::new());
+            let (mut checker, mut results) = (SaleChecker::new(office, charger, present.clone(), 0), Vec::new());
             let mut check_entry = |entry: AppliedEntry| {
                 let sale = checker.check_entry(&entry).transpose().filter(|_| sales.contains_key(&entry.sequence));
                 results.extend(sale.map(|sale| sale.map(|sale| (entry.sequence, sale))));
@@ -195,18 +177,19 @@ impl<'a> MisdatedSales<'a> {
             }
             PendingEntries::new(office).replay_held_entries(&state, check_entry);
             let verdicts = results.into_iter().collect::<Result<HashMap<_, _>>>()?;
-            for (&sequence, &(start_time, close_time)) in &sales {
+            for (&sequence, &(mut start_time, close_time, is_booked)) in &sales {
+                if let Some(sale) = verdicts.get(&sequence).filter(|_| !is_booked) {
+                    sale.store_terms(self.treasury, charger, sequence)?;
+                    start_time = sale.start_time;
+                }
                 // A restore may have lost the entry of a sale that schema version 5 has stored.
                 let is_plausible = verdicts.get(&sequence).map_or_else(
                     || checker.is_plausible_date(start_time),
                     |sale| sale.is_plausible && sale.start_time == start_time,
                 ) && close_time
                     .is_none_or(|close_time| start_time <= close_time + CLOCK_TOLERANCE_S);
-                self.treasury
-                    .execute("INSERT INTO late_sale_checks VALUES (?, ?, ?)", (charger, sequence, !is_plausible))?;
-                if let Some(excess_thousandths) = verdicts.get(&sequence).and_then(|sale| sale.excess_thousandths) {
-                    DisputedSales::new(self.treasury).add_sale(charger, sequence, excess_thousandths)?;
-                }
+                let sql = "INSERT INTO late_sale_checks VALUES (?, ?, ?, ?)";
+                self.treasury.execute(sql, (charger, sequence, !is_plausible, start_time))?;
             }
         }
         Ok(())

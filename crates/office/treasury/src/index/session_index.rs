@@ -12,10 +12,7 @@ use serde::Deserialize;
 use crate::accounting::money::Tariffs;
 use crate::accounting::sales::Session;
 use crate::index::sale_dates::SaleChecker;
-use crate::{
-    DAY_S, DisputedSales, LateSaleIndex, MisdatedSales, NetworkReports, Payouts, Prices, Result, SaleTermIndex, Sales,
-    Tenures, Treasury,
-};
+use crate::{DAY_S, LateSaleIndex, MisdatedSales, NetworkReports, Payouts, Prices, Result, Sales, Treasury};
 
 /// Bounds the rows that a wrong clock can add to the histogram.
 const MAX_LAG_HOURS: i64 = 30 * 24;
@@ -186,31 +183,18 @@ impl<'a> SessionIndex<'a> {
             let end = slice.map_or(log_end, |_| log_end.min(start.saturating_add(remaining_count)));
             begin_log(charger.to_index(), replica.count_logs() as usize);
             let citation_time = citation_times.get(&charger).copied().unwrap_or(0);
-            let mut checker = SaleChecker::new(office, &tariffs, charger, present.clone(), time, citation_time);
-            let resolve_terms = replica.get_directory().get_charger_tariffs(charger).resolve_terms();
+            let mut checker = SaleChecker::new(office, charger, present.clone(), citation_time);
             let mut book_entry = |entry: AppliedEntry| -> Result<()> {
                 let entry_time = start_time + 60 * i64::from(entry.state.get_minute());
                 let sale = checker.check_entry(&entry)?;
                 let sale_time = sale.as_ref().map_or(entry_time, |sale| sale.start_time);
-                let is_host_disputed = match sale.as_ref().and_then(|sale| sale.other_time) {
-                    Some(other_time) => Tenures::new(self.treasury).mark_disputed_estimates(
-                        (charger, entry.sequence),
-                        [sale_time, other_time],
-                        sale_time == entry_time,
-                    )?,
-                    None => false,
-                };
                 let location = EntryLocation { charger, sequence: entry.sequence, time: sale_time };
                 let is_late_sale = accepted_sales.contains_key(&(charger, entry.sequence));
                 if let Some(sale) = sale.filter(|_| !is_late_sale) {
                     if !sale.is_plausible {
                         misdated_sales.mark_sale(charger, entry.sequence)?;
                     }
-                    if let Some(excess_thousandths) = sale.excess_thousandths.or(is_host_disputed.then_some(0)) {
-                        DisputedSales::new(self.treasury).add_sale(charger, entry.sequence, excess_thousandths)?;
-                    }
-                    let terms = resolve_terms(sale.rate_id, sale.start_time);
-                    SaleTermIndex::new(self.treasury).store_terms(charger, entry.sequence, &terms)?;
+                    sale.store_terms(self.treasury, charger, entry.sequence)?;
                 }
                 let is_booked_as_late_sale = |posting: &Posting| match posting.kind {
                     PostingKind::Payment { .. } => is_late_sale,
@@ -281,8 +265,10 @@ impl<'a> SessionIndex<'a> {
 
     fn book_accepted_sales(self, condition: &str, time: i64) -> Result<()> {
         let sql = format!(
-            "SELECT late.*, sessions.charger NOT NULL AS is_payment_booked
-             FROM accepted_sales AS late LEFT JOIN sessions USING (charger, sequence) WHERE {condition}
+            "SELECT late.charger, late.sequence, late.driver, coalesce(checks.start_time, late.start_time) AS start_time,
+                    late.paid_wh, late.returned_wh, late.duration_minutes, sessions.charger NOT NULL AS is_payment_booked
+             FROM accepted_sales AS late LEFT JOIN sessions USING (charger, sequence)
+             LEFT JOIN late_sale_checks AS checks USING (charger, sequence) WHERE {condition}
              ORDER BY late.charger, late.sequence"
         );
         let sales = self.treasury.query_rows::<UnbookedSale>(&sql, [])?;
@@ -327,7 +313,6 @@ impl<'a> SessionIndex<'a> {
         if postings.is_truncated {
             return Ok(());
         }
-        DisputedSales::new(self.treasury).book_deductions(time)?;
         Payouts::new(self.treasury).accrue_payouts(time)
     }
 }

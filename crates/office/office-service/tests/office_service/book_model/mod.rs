@@ -3,12 +3,18 @@
 //!
 //! `FIRST_SEED` and `SEED_COUNT` select other histories. A failure prints the history's events.
 
+macro_rules! list_steps {
+    ($($name:ident: $count:literal,)*) => { &[$((stringify!($name), $count, History::$name)),*] };
+}
+
 mod coverage;
 mod history;
 mod host_steps;
 mod ledger_steps;
 mod model;
 mod money_steps;
+mod payout_histories;
+mod payout_model;
 mod phone_steps;
 
 use std::collections::BTreeSet;
@@ -29,10 +35,6 @@ const STEP_GAP_S: i64 = 180;
 
 /// Its name, how often a history has it, and its function.
 type Step = (&'static str, usize, fn(&mut History) -> Option<()>);
-
-macro_rules! list_steps {
-    ($($name:ident: $count:literal,)*) => { &[$((stringify!($name), $count, History::$name)),*] };
-}
 
 const STEPS: &[Step] = list_steps! {
     start_session: 6,
@@ -123,12 +125,16 @@ fn check_history(seed: u64) -> Option<BTreeSet<&'static str>> {
     None
 }
 
-#[test]
-fn books_equal_the_model_after_each_step() {
+fn list_seeds() -> std::ops::Range<u64> {
     let read_number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let first_seed = read_number("FIRST_SEED", 0);
-    let seed_count = read_number("SEED_COUNT", DEFAULT_SEED_COUNT);
-    let seeds = first_seed..first_seed + seed_count;
+    first_seed..first_seed + read_number("SEED_COUNT", DEFAULT_SEED_COUNT)
+}
+
+#[test]
+fn books_equal_the_model_after_each_step() {
+    let seeds = list_seeds();
+    let seed_count = seeds.end - seeds.start;
     let results: Vec<_> = seeds.into_par_iter().map(|seed| (seed, check_history(seed))).collect();
     let failed_seeds = Vec::from_iter(results.iter().filter(|(_, result)| result.is_none()).map(|(seed, _)| seed));
     assert!(failed_seeds.is_empty(), "failed_seeds={failed_seeds:?}");
