@@ -40,6 +40,7 @@ One file per design decision, by area: the problem, every option with its number
 - [Gossip for regional quorums](decisions/gossip/regional-gossip.md)
 - [Sending each valley's statements with its entries](decisions/gossip/valley-bundles.md)
 - [The order of a download](decisions/gossip/download-order.md)
+- [Downloads by destination](decisions/gossip/download-destination.md)
 - [What a quiet charger gets first](decisions/gossip/quiet-chargers.md)
 - [Certificates for chargers that lag](decisions/gossip/lagging-chargers.md)
 - [Catching up on a year in bounded memory](decisions/gossip/catch-up.md)

@@ -11,6 +11,7 @@ Release 0.6.0 has one new ledger format and one new wire version. [The protocol]
 | Wire | `PricedPayment` | The same |
 | Wire | `ReceiptCommitments` | Conflicting receipts whose entries are withheld |
 | Wire | Extensions 4 and 5 of a summary, in every version: earlier releases skip them | Overloaded chargers; accusations that wait for entries |
+| Wire | Extensions 6 and 10 of a summary, likewise | [Downloads by destination](download-destination.md) |
 
 ## Rules for every addition
 

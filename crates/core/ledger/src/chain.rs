@@ -147,6 +147,14 @@ impl Chain {
         start
     }
 
+    /// Returns the end of the last entries after `length` whose authorizations the chain has, or `length`.
+    pub fn find_last_authorized_end(&self, length: u32) -> u32 {
+        let find_end = |segments: &[Segment]| {
+            segments.iter().rfind(|it| it.get_authorized_start() < it.get_end()).map_or(0, Segment::get_end)
+        };
+        length.max(find_end(self.list_after(length))).max(find_end(&self.overtaken))
+    }
+
     /// Returns the segment that holds the entry at `sequence`.
     #[inline]
     pub fn find_segment(&self, sequence: u32) -> Option<&Segment> {

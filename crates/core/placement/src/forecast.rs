@@ -24,6 +24,8 @@ const PRIOR_OTHER_VISIT_COUNT: f64 = 0.2;
 const USUAL_CHARGER_VISIT_COUNT: f32 = 8.0;
 /// Keeps an abandoned charger's valley at a positive weight.
 const MIN_ACTIVE_COUNT: f64 = 1e-3;
+/// A driver visits a valley regularly if it has this share of their visits, and more than one.
+const MIN_REGULAR_SHARE: f64 = 0.08;
 
 /// Exponentially decayed statistics of one driver. It holds at most 64 chargers and 16 plans.
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
@@ -200,6 +202,18 @@ impl Forecast {
     /// Returns the chargers that count as more than one visit, the most visited first.
     pub fn list_frequent_chargers(&self) -> Vec<ChargerId> {
         self.visits.iter().filter(|visit| visit.count > 1.0).map(|visit| visit.charger).collect()
+    }
+
+    /// Returns a charger of the most visited valley other than that of `current_charger`, if the driver visits it regularly.
+    pub fn find_other_regular_valley(&self, charger_map: &ChargerMap, current_charger: ChargerId) -> Option<ChargerId> {
+        let (mut valleys, mut total_count) = (BTreeMap::new(), 0.0);
+        for (charger, count) in self.estimate_active_counts(charger_map) {
+            valleys.entry(charger_map.get_valley_id(charger)).or_insert((charger, 0.0)).1 += count;
+            total_count += count;
+        }
+        valleys.remove(&charger_map.get_valley_id(current_charger));
+        let (charger, count) = valleys.into_values().max_by(|left, right| left.1.total_cmp(&right.1))?;
+        (count > 1.0 && count >= MIN_REGULAR_SHARE * total_count).then_some(charger)
     }
 
     /// Returns whether any charger has been visited, or named as a usual one.

@@ -391,3 +391,22 @@ fn surplus_moves_only_to_a_familiar_charger_and_not_at_the_first_purchase() {
         }
     }
 }
+
+#[test]
+fn other_regular_valley_needs_repeated_visits_and_a_share_of_all() {
+    // The cycle of visits, their count, the current charger, and the expected valley.
+    for (chargers, visit_count, current, expected) in [
+        (vec![1, 2], 40, 1, None),
+        (vec![1, 11], 40, 1, Some(1)),
+        (vec![1, 11], 40, 12, Some(0)),
+        (vec![1, 11], 2, 1, None),
+        (vec![1, 21, 11, 12], 40, 1, Some(1)),
+        (vec![1, 2], 40, 25, Some(0)),
+        ([vec![1; 19], vec![11]].concat(), 60, 1, None),
+    ] {
+        let forecast = build_forecast(chargers.clone(), visit_count);
+        let charger = forecast.find_other_regular_valley(&build_charger_map(), ChargerId(current));
+        let valley = charger.map(|charger| charger.0 / VALLEY_SIZE);
+        assert_eq!(valley, expected, "chargers={chargers:?} visit_count={visit_count} current={current}");
+    }
+}

@@ -164,9 +164,13 @@ impl DownloadPolicy {
 
     /// A window is *short* if it is less than the `daily_bytes` that arrive at the charger, unless those are a burst:
     /// when a road reopens, records are as urgent as entries.
+    pub fn is_short(window_bytes: usize, log_count: usize, daily_bytes: usize) -> bool {
+        window_bytes < daily_bytes.min(log_count * Self::MIN_USUAL_BYTES_PER_LOG)
+    }
+
     pub fn select(phone: &Summary, window_bytes: usize, log_count: usize, daily_bytes: usize) -> Self {
-        let is_short = window_bytes < daily_bytes.min(log_count * Self::MIN_USUAL_BYTES_PER_LOG);
-        let policy = if is_short { Self::SHORT_WINDOW } else { Self::USUAL };
+        let policy =
+            if Self::is_short(window_bytes, log_count, daily_bytes) { Self::SHORT_WINDOW } else { Self::USUAL };
         if phone.lag_entry_count == 0 {
             return policy;
         }

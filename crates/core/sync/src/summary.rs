@@ -10,7 +10,9 @@ use cowbridge_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::positions::{LogPosition, decode_logs, decode_statements, encode_logs, encode_statements};
-use crate::{CheckpointPosition, KeyPosition, Listing, MAX_REQUESTED_HEAD_COUNT, RequestedHead, StatementPosition};
+use crate::{
+    CheckpointPosition, KeyPosition, Listing, LogSet, MAX_REQUESTED_HEAD_COUNT, RequestedHead, StatementPosition,
+};
 
 pub type RecordSet = rangemap::RangeSet<RecordNumber>;
 
@@ -35,6 +37,10 @@ const IS_BUSY_TAG: u32 = 3;
 const IS_OVERLOADED_TAG: u32 = 4;
 /// The tag of [`Summary::accused_logs`].
 const ACCUSED_LOGS_TAG: u32 = 5;
+/// The tag of [`Summary::destination`].
+const DESTINATION_TAG: u32 = 6;
+/// The tag of [`Summary::trimmed_valleys`].
+const TRIMMED_VALLEYS_TAG: u32 = 10;
 
 /// Chosen by the charger for one contact.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
@@ -114,6 +120,12 @@ pub struct Summary {
     pub public_digest: Option<[u8; 8]>,
     /// From a phone: where, in 256ths of all valleys, those start that it prefers when it cannot carry all.
     pub partition: u8,
+    /// From a charger whose window is short: one log of each valley of which the download may omit authorizations. It
+    /// is the request for `destination`. A decoded summary of a phone has a copy.
+    pub trimmed_valleys: LogSet,
+    /// From a phone whose driver has authenticated: the first log of the other valley that they visit regularly, or else
+    /// of the charger's own. It reveals a commute, so the charger must not store or log it.
+    pub destination: Option<ChargerId>,
     /// From a phone, most urgent first.
     pub entry_requests: Vec<EntryRequest>,
     /// From a phone.
@@ -259,6 +271,13 @@ impl Summary {
             extensions =
                 extensions.with_field(ACCUSED_LOGS_TAG, &self.accused_logs).expect("the own extensions are short");
         }
+        if let Some(log) = &self.destination {
+            extensions = extensions.with_field(DESTINATION_TAG, log).expect("the own extensions are short");
+        }
+        // It goes last, because it is omitted if it does not fit. The phone then names no destination.
+        if !self.trimmed_valleys.list_logs().is_empty() {
+            extensions = extensions.with_field(TRIMMED_VALLEYS_TAG, &self.trimmed_valleys).unwrap_or(extensions);
+        }
         let listing = reference.unwrap_or(self).listing.as_ref();
         let mut statements = Cow::Borrowed(&self.statements[..]);
         if let Some(listing) = listing.filter(|_| reference.is_some()) {
@@ -312,6 +331,11 @@ impl Summary {
             is_overloaded: wire.extensions.read_field::<()>(IS_OVERLOADED_TAG).is_some(),
             public_digest: wire.extensions.read_field(PUBLIC_DIGEST_TAG),
             partition: wire.partition,
+            trimmed_valleys: match reference {
+                Some(reference) => reference.trimmed_valleys.clone(),
+                None => wire.extensions.read_field(TRIMMED_VALLEYS_TAG).unwrap_or_default(),
+            },
+            destination: wire.extensions.read_field(DESTINATION_TAG),
             extensions: wire.extensions,
             entry_requests: wire.entry_requests,
             needed_records: decode_runs(&wire.needed_records)?,

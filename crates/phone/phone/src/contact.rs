@@ -187,7 +187,7 @@ impl PhoneContact {
         phone.record_installations(|charger| hello.peer == Peer::Charger(charger))?;
         self.gossip.set_peer(hello.peer, hello.salt);
         self.sale = PhoneSale::begin(phone, &mut self.link, &mut self.outcome, (self.plug_in, self.requests), binding)?;
-        self.outcome.is_sale_done = self.sale.is_none();
+        (self.outcome.is_sale_done, self.gossip.is_authenticated) = (self.sale.is_none(), self.sale.is_some());
         if self.sale.is_none() { self.gossip.send_begin(phone, &mut self.link) } else { Ok(()) }
     }
 }

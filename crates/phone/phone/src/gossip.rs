@@ -32,6 +32,8 @@ pub(crate) struct PhoneGossip {
     phase: Phase,
     /// `None` at the office.
     charger: Option<ChargerId>,
+    /// The phone has told the charger who its driver is.
+    pub is_authenticated: bool,
     salt: Salt,
     queries: Vec<Receipt>,
     disputed_receipts: Vec<Receipt>,
@@ -61,6 +63,7 @@ impl PhoneGossip {
             time,
             phase: Phase::Idle,
             charger: None,
+            is_authenticated: false,
             salt: Salt::default(),
             queries: Vec::new(),
             disputed_receipts: Vec::new(),
@@ -198,7 +201,8 @@ impl PhoneGossip {
                     salt: &self.salt,
                     missing_data: &self.peer_missing_data,
                 };
-                phone.relay.upload(link, &phone.region.directory, peer, receipts.as_slice(), time)?;
+                let destination = self.select_destination(phone, &summary);
+                phone.relay.upload(link, &phone.region.directory, (peer, destination), receipts.as_slice(), time)?;
                 self.phase = Phase::Download;
             }
             (Phase::Summary | Phase::Download, Message::Evidence(accused, evidence)) => {
@@ -258,6 +262,16 @@ impl PhoneGossip {
             (phase, _) => return Err(ContactError::UnexpectedMessage { phase: phase.into(), message: message_name }),
         }
         Ok(check_invalid_signature_count(self.invalid_signature_count)?)
+    }
+
+    /// Returns [`Summary::destination`] for the charger that has sent `summary`. The ledger shows that charger where an
+    /// authenticated driver charges, but the valley would link the contacts of an anonymous one.
+    fn select_destination(&self, phone: &Phone, summary: &Summary) -> Option<ChargerId> {
+        let is_requested = self.is_authenticated && !summary.trimmed_valleys.list_logs().is_empty();
+        let charger = self.charger.filter(|&charger| is_requested && phone.is_usable(charger))?;
+        let other = phone.wallet.forecast.find_other_regular_valley(phone.region.get_charger_map(), charger);
+        let valleys = phone.get_directory().get_valleys();
+        valleys.get_valley(valleys.find_valley(other.unwrap_or(charger))?).logs.first().copied()
     }
 
     /// Selects receipts whose entries the peer lacks and this phone cannot supply. If the issuer withholds the entries,

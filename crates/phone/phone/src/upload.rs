@@ -62,7 +62,7 @@ impl Relay {
         &mut self,
         link: &mut Link,
         directory: &Directory,
-        recipient: Recipient,
+        (recipient, destination): (Recipient, Option<ChargerId>),
         opening_messages: &[Message],
         time: i64,
     ) -> Result<(), ContactError> {
@@ -70,7 +70,7 @@ impl Relay {
         self.statements.merge_interest(&summary.statements, time);
         self.merge_requested_heads(&summary.requested_heads, salt);
         let old_chains = self.evict_segments(window_bytes, directory, summary);
-        let mut own_summary = self.summarize(directory, recipient, window_bytes, time);
+        let mut own_summary = Summary { destination, ..self.summarize(directory, recipient, window_bytes, time) };
         let mut request = self.request_records(directory, recipient, &own_summary);
         let confirmed = self.evidence.list_confirmed_logs(summary);
         let report = self.report_missing_data(recipient, order_logs(directory.get_valleys(), &confirmed, salt));
@@ -316,14 +316,18 @@ impl Relay {
 
     fn summarize(&mut self, directory: &Directory, recipient: Recipient, window_bytes: usize, time: i64) -> Summary {
         let Recipient { charger, summary, salt, .. } = recipient;
+        let valleys = directory.get_valleys();
+        let is_trimmed = summary.trimmed_valleys.mark_valleys(valleys);
         let describe_log = |(log, peer): (ChargerId, &LogPosition)| {
             let chain = self.get_chain(log);
             let (start, end) = (chain.get_run_start(), chain.get_end());
             let fingerprint = chain.get_hash(end).map_or(0, |hash| salt.compute_fingerprint(hash));
-            let authorized_end = if peer.requests_authorizations {
-                chain.find_authorized_end(peer.claimed_length.max(start))
-            } else {
-                0
+            let is_trimmed = || valleys.find_valley(log).is_some_and(|valley| is_trimmed[usize::from(valley)]);
+            let authorized_end = match peer.claimed_length.max(start) {
+                _ if !peer.requests_authorizations => 0,
+                // Earlier downloads have left gaps. Naming the first would bring all that follows it again.
+                floor if Some(log) != charger && is_trimmed() => chain.find_last_authorized_end(floor),
+                floor => chain.find_authorized_end(floor),
             };
             LogPosition { start, end, fingerprint, authorized_end, ..LogPosition::default() }
         };

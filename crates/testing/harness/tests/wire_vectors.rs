@@ -208,6 +208,10 @@ fn build_vectors() -> Vec<Value> {
     let summary =
         Summary { logs: vec![LogPosition { end: 1, fingerprint: 9, ..Default::default() }], ..Default::default() };
     vectors.add_vector("message: summary of a charger", &summary, encode(&Message::Summary(summary.encode(None))));
+    let charger = Summary { trimmed_valleys: [0, 40].map(ChargerId).into_iter().collect(), ..Default::default() };
+    let phone = Summary { destination: Some(ChargerId(40)), ..Default::default() };
+    vectors.add_message("summary that trims the valleys of logs 0 and 40", Message::Summary(charger.encode(None)));
+    vectors.add_message("summary with the destination 40", Message::Summary(phone.encode(Some(&charger))));
 
     let signature =
         driver_key.sign(network, LinkBinding { handshake_hash: [6; 32], peer: Peer::Charger(ChargerId(0)) }).signature;

@@ -21,6 +21,8 @@ struct FollowedPlan {
     /// Whether `rule` names this node.
     is_validator: bool,
     is_nearby: bool,
+    /// Whether `rule` serves several valleys.
+    is_shared: bool,
 }
 
 pub(crate) struct Validators {
@@ -130,6 +132,16 @@ impl Validators {
         self.succession.list_federations().flat_map(|federation| federation.get_members()).copied().collect()
     }
 
+    /// Returns the nodes that the own sets of the counted plans name.
+    pub fn collect_named_nodes(&self) -> BTreeSet<ChargerId> {
+        self.succession.list_federations().flat_map(|federation| federation.get_own_set().collect_nodes()).collect()
+    }
+
+    /// Returns whether the authorizations travel only in the valley itself and in those of its validators.
+    pub fn is_regional(&self) -> bool {
+        !self.followed_plans.iter().any(|it| it.is_shared && self.succession.find_plan(it.plan).is_some())
+    }
+
     fn find_last_validated_plan(&self) -> Option<&FollowedPlan> {
         self.followed_plans.iter().rfind(|followed| followed.is_validator)
     }
@@ -231,6 +243,7 @@ fn list_followed_plans(valley: ValleyIndex, policy: &QuorumPolicy, replica: &Rep
             is_ratifier: false,
             is_validator: replica.get_voter().is_some_and(|id| nodes.contains(&id)),
             is_nearby,
+            is_shared,
         }
     };
     let mut followed_plans = vec![follow(

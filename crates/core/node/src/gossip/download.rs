@@ -116,11 +116,13 @@ impl GossipView<'_> {
         }
 
         let (own_cursor, mut next_cursor) = (self.find_own_cursor(phone, window_bytes), None);
-        let inventory = self.take_inventory(phone, own_cursor, salt, policy.followed_weight);
+        let mut inventory = self.take_inventory(phone, own_cursor, salt, policy.followed_weight);
         let budget_bytes = sender.allot_bytes(policy.latest_updates);
         let mut statements =
             self.queue_statements((signers, phone.partition), &policy, (window_bytes, budget_bytes), salt, time);
-        let groups = plan_download(&inventory, phone.partition, &policy, budget_bytes - statements.estimate_bytes());
+        let entry_bytes = budget_bytes - statements.estimate_bytes();
+        self.adapt_to_destination(&mut inventory, phone, entry_bytes);
+        let groups = plan_download(&inventory, phone.partition, &policy, entry_bytes);
         let mut sent_starts = vec![u32::MAX; inventory.logs.len()];
         sender.limit_bytes(budget_bytes, |sender| {
             for pieces in &groups {

@@ -3,6 +3,7 @@
 
 use std::cmp::Reverse;
 
+use cowbridge_ledger::Chain;
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId};
 use cowbridge_sync::policy::{DownloadPolicy, LIMITS, SIZES};
 use cowbridge_sync::{LogPosition, NO_AUTHORIZATIONS, Piece, Summary};
@@ -56,7 +57,24 @@ pub(super) struct Inventory<'a> {
     pub snapshots: Vec<(i64, &'a [u32])>,
 }
 
+impl Inventory<'_> {
+    /// Returns whether all that continues the phone's tips takes at most `budget_bytes`.
+    pub fn fits_into(&self, budget_bytes: usize) -> bool {
+        let plan_log = |&log: &ChargerId| self.logs[log].plan_pieces(log, self.logs[log].phone.end, false);
+        let mut pieces = self.listed_logs.iter().flat_map(plan_log).flatten();
+        pieces.try_fold(budget_bytes, |rest_bytes, piece| rest_bytes.checked_sub(piece.estimate_bytes())).is_some()
+    }
+}
+
 impl LogOffer {
+    /// Offers no authorizations of the entries before `floor`. `chain` is the node's.
+    pub fn raise_authorization_floor(&mut self, floor: u32, chain: &Chain) {
+        if self.authorization_floor.is_some_and(|old_floor| old_floor < floor) {
+            self.authorization_floor = Some(floor);
+            self.authorized_end = chain.find_authorized_end(floor.max(self.phone.authorized_end));
+        }
+    }
+
     /// Plans what the phone lacks of the entries from `start` on.
     #[inline]
     fn plan_pieces(&self, log: ChargerId, start: u32, is_own: bool) -> [Option<Piece>; 2] {

@@ -3,6 +3,7 @@
 mod accused_prefixes;
 mod arrivals;
 mod contact_rate;
+mod destination;
 mod download;
 mod download_plan;
 mod ledger_growth;
@@ -12,6 +13,7 @@ mod overdue;
 mod priority;
 mod scope;
 mod summary;
+mod valley_centres;
 mod window_load;
 
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, DecodeError, RecordNumber, SegmentWriter, VotePhase};
@@ -28,6 +30,7 @@ use self::local_records::LocalRecords;
 use self::missing_data::MissingDataReports;
 use self::overdue::OverdueCheckpoint;
 pub(crate) use self::scope::ScopeSelector;
+use self::valley_centres::ValleyCentres;
 use self::window_load::{BacklogSample, WindowLoad};
 use crate::Replica;
 use crate::consensus::Consensus;
@@ -49,6 +52,7 @@ pub(crate) struct Gossip {
     ledger_growth: LedgerGrowth,
     /// The ledger is large, and the node holds the distant valleys as certified. So do the chargers around it.
     pub has_distant_valleys: bool,
+    pub valley_centres: ValleyCentres,
     local_records: LocalRecords,
     /// Phones have reported holding the own entries below this length.
     taken_length: u32,
@@ -84,6 +88,7 @@ impl Gossip {
             window_load,
             ledger_growth: LedgerGrowth::default(),
             has_distant_valleys: false,
+            valley_centres: ValleyCentres::default(),
             local_records: LocalRecords::default(),
             own_cursor: None,
             contact_count: 0,
@@ -163,6 +168,7 @@ impl Gossip {
     /// It must follow every change of the roster.
     pub fn update_roster(&mut self, replica: &Replica) {
         self.ledger_growth.set_listed_bytes(estimate_listed_bytes(replica.get_directory()));
+        self.valley_centres = ValleyCentres::new(replica.get_directory());
     }
 
     pub fn assume_large_ledger(&mut self) {

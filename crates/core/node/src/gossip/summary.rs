@@ -26,8 +26,7 @@ impl AuthorizationFloors<'_> {
     pub fn find_floor(&self, id: ChargerId) -> Option<u32> {
         let (view, log) = (self.view, self.view.replica.get_log(id));
         // A node that lags cannot tell whether validators are waiting.
-        let is_overdue = view.gossip.overdue.get_overdue_length(id) > log.get_finalized()
-            && !self.is_lagging_widely.get_or_init(|| view.is_lagging_widely());
+        let is_overdue = view.is_overdue(id) && !self.is_lagging_widely.get_or_init(|| view.is_lagging_widely());
         if Some(id) == view.replica.get_own_log() || is_overdue {
             return Some(log.get_finalized());
         }
@@ -42,6 +41,11 @@ fn describe_tip(log: &Log, salt: &Salt) -> LogPosition {
 }
 
 impl GossipView<'_> {
+    /// Returns whether entries of the log `id` that have been here for days are not final.
+    pub(super) fn is_overdue(&self, id: ChargerId) -> bool {
+        self.gossip.overdue.get_overdue_length(id) > self.replica.get_log(id).get_finalized()
+    }
+
     pub(super) fn prepare_floors(&self) -> AuthorizationFloors<'_> {
         AuthorizationFloors { view: self, is_lagging_widely: OnceCell::new() }
     }

@@ -291,6 +291,7 @@ impl Contact {
                 node.gossip.record_window(self.link.get_window_bytes());
                 let followed_logs = node.list_followed_logs(&self.link);
                 let mut summary = Box::new(Summary { checkpoints, followed_logs, ..node.summarize(&self.salt, time) });
+                summary.trimmed_valleys = node.get_gossip_view().list_trimmed_valleys(self.link.get_window_bytes());
                 self.known_convictions =
                     summary.convicted.iter().copied().chain(accused.iter().map(|position| position.accused)).collect();
                 if self.has_digest_request {

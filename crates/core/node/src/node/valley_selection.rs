@@ -66,19 +66,6 @@ impl Default for ValleySelector {
     }
 }
 
-/// Returns the mean of the positions of the chargers in `valley`, as a point in the unit sphere.
-fn compute_centre(valley: ValleyIndex, replica: &Replica) -> Option<[f64; 3]> {
-    let (directory, mut sum, mut count) = (replica.get_directory(), [0.0; 3], 0.0);
-    for &id in &directory.get_valleys().get_valley(valley).logs {
-        let Some((latitude, longitude)) = directory.get_charger(id).and_then(|info| info.position) else { continue };
-        let [(sin_latitude, cos_latitude), (sin_longitude, cos_longitude)] =
-            [latitude, longitude].map(|degrees| libm::sincos(f64::from(degrees).to_radians()));
-        let point = [cos_latitude * cos_longitude, cos_latitude * sin_longitude, sin_latitude];
-        (sum, count) = (std::array::from_fn(|axis| sum[axis] + point[axis]), count + 1.0);
-    }
-    (count > 0.0).then(|| sum.map(|coordinate| coordinate / count))
-}
-
 /// Returns whether the replica holds `valley` as applied, or `None` if it has decoded none of its entries.
 fn find_stored_kind(valley: ValleyIndex, replica: &Replica) -> Option<bool> {
     let logs = replica.get_directory().get_valleys().get_valley(valley).logs.iter().map(|&id| replica.get_log(id));
@@ -204,13 +191,11 @@ impl Node {
             return false;
         }
         let own_valley = replica.get_own_log().and_then(|id| valleys.find_valley(id));
-        let own_centre = own_valley.and_then(|valley| compute_centre(valley, replica));
+        self.gossip.update_roster(replica);
         selector.order = valleys.list_valleys().map(|(valley, _)| valley).collect();
         selector.order.sort_by_cached_key(|&valley| {
-            let centres = own_centre.and_then(|own_centre| Some((own_centre, compute_centre(valley, replica)?)));
-            let squared_distance = centres.map_or(f64::MAX, |(own_centre, centre)| {
-                own_centre.iter().zip(centre).map(|(own, other)| (own - other) * (own - other)).sum()
-            });
+            let measure_distance = |own_valley| self.gossip.valley_centres.measure_squared_distance(own_valley, valley);
+            let squared_distance = own_valley.and_then(measure_distance).unwrap_or(f64::MAX);
             let is_nearby = self.consensus.list_committees().get(usize::from(valley)).is_some_and(|it| it.is_nearby());
             // The bits of non-negative floats have their order.
             (Some(valley) != own_valley, squared_distance.to_bits(), !is_nearby)
@@ -223,9 +208,6 @@ impl Node {
     pub(super) fn select_valley_states(&mut self, time: Option<i64>) {
         let Some(own_log) = self.replica.get_own_log() else { return };
         let (is_first_selection, has_new_logs) = (self.valley_selector.order.is_empty(), self.update_valley_order());
-        if has_new_logs {
-            self.gossip.update_roster(&self.replica);
-        }
         // A start loses the measurements. Following the distant valleys until there are new ones would replay all of them.
         if is_first_selection && self.replica.list_log_ids().any(|log| !self.replica.has_totals(log)) {
             self.assume_large_ledger();

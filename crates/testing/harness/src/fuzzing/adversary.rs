@@ -385,6 +385,9 @@ impl Adversary {
             set.extend(runs.into_iter().filter(|run| !run.is_empty()));
         }
         summary.priority_logs = generate_list(input, 2, generate_number)?.into_iter().map(ChargerId).collect();
+        if let Some(log) = input.arbitrary::<Option<u8>>()?.map(|log| ChargerId(log.into())) {
+            (summary.destination, summary.trimmed_valleys) = (Some(log), [log].into_iter().collect());
+        }
         Ok(Message::Summary(summary.encode(reference)))
     }
 }

@@ -21,6 +21,7 @@ mod decision_proofs;
 mod disks;
 mod distant_valleys;
 mod double_votes;
+mod download_destination;
 mod download_order;
 mod durability;
 mod echo_rule;
