@@ -54,6 +54,7 @@ One file per design decision, by area: the problem, every option with its number
 - [Changing the ledger key](decisions/gossip/ledger-key.md)
 - [Values and payees in office records](decisions/gossip/record-values.md)
 - [Digests of valleys](decisions/gossip/valley-digests.md)
+- [Dense summaries, and the other fixed bytes of a contact](decisions/gossip/dense-summaries.md)
 - [Distant valleys](decisions/gossip/distant-valleys.md)
 - [Two key changes that do not know each other](decisions/gossip/concurrent-key-changes.md)
 

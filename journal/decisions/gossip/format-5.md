@@ -9,6 +9,7 @@ Release 0.6.0 has one new ledger format and one new wire version. [The protocol]
 | Ledger | Operation kind 26, *select signing*; the domain `cowbridge priced payment v1` | [The signed rate and date](../../bugs/0.6.0/signed-rate-and-date.md) |
 | Log state | One more variant of the stored and of the canonical declarations, only while the last block selects signing | The same |
 | Wire | `PricedPayment` | The same |
+| Wire | Bit 1 of a summary's flags, which was a `bool`, and the lists in columns of bits | [Dense summaries](dense-summaries.md) |
 | Wire | `ReceiptCommitments` | Conflicting receipts whose entries are withheld |
 | Wire | Extensions 4 and 5 of a summary, in every version: earlier releases skip them | Overloaded chargers; accusations that wait for entries |
 | Wire | Extensions 6 and 10 of a summary, likewise | [Downloads by destination](download-destination.md) |

@@ -13,6 +13,7 @@ mod certificate;
 mod channel;
 mod checkpoint;
 pub mod codec;
+pub mod columns;
 mod compact_lengths;
 mod crypto;
 mod directory;

@@ -19,6 +19,7 @@ mod branch;
 mod charger_set;
 mod checkpoints;
 mod decision_proofs;
+mod dense_summary;
 mod evidence;
 mod history;
 mod key_pages;

@@ -13,6 +13,7 @@ mod tamper;
 use cowbridge_protocol::codec::{Reader, append_encoding, encode};
 use cowbridge_protocol::{DecodeError, Hash, StatementDecoder, VerifyError};
 
+use crate::dense_summary::DENSE_SUMMARY_WIRE_VERSION;
 use crate::{Greeting, Item, Message, Traffic, VersionMismatch, WireVersions};
 
 pub const DEFAULT_WINDOW_BYTES: u32 = 2_000_000;
@@ -167,6 +168,16 @@ impl Link {
     /// Returns the newest version that both ends speak, once the handshake is complete.
     pub fn get_wire_version(&self) -> Option<u32> {
         self.own.versions.find_common(self.peer?.versions)
+    }
+
+    /// Returns whether this end may send a [dense](crate::Summary::is_dense) summary.
+    pub fn allows_dense_summary(&self) -> bool {
+        // A tampered party rewrites single fields of its summary.
+        #[cfg(feature = "tamper")]
+        if self.is_output_held {
+            return false;
+        }
+        self.get_wire_version() >= Some(DENSE_SUMMARY_WIRE_VERSION)
     }
 
     pub fn get_peer_greeting(&self) -> Option<Greeting> {

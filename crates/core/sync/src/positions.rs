@@ -10,6 +10,8 @@ const IS_CLOSED: u32 = 1;
 const HAS_CLAIMED_LENGTH: u32 = 2;
 const REQUESTS_AUTHORIZATIONS: u32 = 4;
 const FLAG_BITS: u32 = 3;
+/// No coding lets a charger claim more, so a phone can add to a length without an overflow.
+pub(crate) const MAX_LOG_LENGTH: u32 = u32::MAX >> FLAG_BITS;
 
 /// The contiguous entries of a log that end at a party's tip.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]

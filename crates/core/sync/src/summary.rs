@@ -9,6 +9,7 @@ use cowbridge_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::dense_summary::{Reference, SummaryLists};
 use crate::positions::{LogPosition, decode_logs, decode_statements, encode_logs, encode_statements};
 use crate::{
     CheckpointPosition, KeyPosition, Listing, LogSet, MAX_REQUESTED_HEAD_COUNT, RequestedHead, StatementPosition,
@@ -17,7 +18,7 @@ use crate::{
 pub type RecordSet = rangemap::RangeSet<RecordNumber>;
 
 /// Each epoch of the office is a run. See [`limit_record_runs`].
-const MAX_RECORD_RUN_COUNT: usize = 4_096;
+pub(crate) const MAX_RECORD_RUN_COUNT: usize = 4_096;
 
 /// A full window of entries without authorizations, and about 17 MB of memory.
 pub const MAX_OUT_OF_ORDER_BLOCK_COUNT: usize = 4_096;
@@ -27,6 +28,9 @@ pub const MAX_OUT_OF_ORDER_LEAD: u32 = 1_024;
 pub const MAX_PRIORITY_LOG_COUNT: usize = 8;
 /// They fit into the extensions.
 pub const MAX_ACCUSED_LOG_COUNT: usize = 16;
+/// The bits of [`WireSummary::flags`]. Before wire version 5 that byte is a `bool`.
+const IS_LOW_TRAFFIC: u8 = 1;
+const IS_DENSE: u8 = 2;
 /// The tag of [`Summary::defers_records`] among the extensions.
 const DEFERS_RECORDS_TAG: u32 = 1;
 /// The tag of [`Summary::public_digest`].
@@ -145,11 +149,14 @@ pub struct Summary {
     pub followed_logs: Option<Vec<ChargerId>>,
     /// After an exchange of digests: what the two summaries list on the wire. With `None` they list all.
     pub listing: Option<Listing>,
+    /// From a charger: its long lists cross the link in the dense coding, and so do those of the phone's answer.
+    pub is_dense: bool,
     pub extensions: Extensions,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct WireSummary {
+    /// In the dense coding it also holds `records`, `statements`, `entry_requests` and `needed_records`.
     #[serde(with = "serde_bytes")]
     pub logs: Vec<u8>,
     /// (gap, length) per run.
@@ -161,7 +168,7 @@ pub struct WireSummary {
     pub lag_entry_count: u32,
     pub priority_logs: Vec<ChargerId>,
     pub out_of_order_blocks: Vec<BlockRun>,
-    pub is_low_traffic: bool,
+    pub flags: u8,
     pub partition: u8,
     pub entry_requests: Vec<EntryRequest>,
     pub needed_records: Vec<(u64, u64)>,
@@ -252,6 +259,13 @@ impl Summary {
         listing.map_or(Cow::Borrowed(&self.logs), select_listed)
     }
 
+    /// Returns what the phone's answer to this summary is coded against.
+    fn build_reference(&self) -> Reference<'_> {
+        let listing = self.listing.as_ref();
+        let listed_logs = listing.map(|listing| listing.logs.list_logs());
+        Reference { logs: self.select_logs(listing), listed_logs, statements: &self.statements }
+    }
+
     /// A phone's summary is coded against the `reference` that the charger has just sent; a charger's has none.
     pub fn encode(&self, reference: Option<&Summary>) -> Box<WireSummary> {
         let mut extensions = self.extensions.clone();
@@ -283,20 +297,32 @@ impl Summary {
         if let Some(listing) = listing.filter(|_| reference.is_some()) {
             statements = self.statements.iter().filter(|it| listing.signers.contains(it.signer)).copied().collect();
         }
+        let mut lists = SummaryLists {
+            logs: self.select_logs(listing),
+            statements,
+            entry_requests: Cow::Borrowed(&self.entry_requests),
+            record_runs: [&self.records, &self.needed_records].map(encode_runs),
+        };
+        let (is_dense, reference) = (reference.unwrap_or(self).is_dense, reference.map(Self::build_reference));
+        let logs = match is_dense {
+            true => std::mem::take(&mut lists).encode_dense(reference.as_ref()),
+            false => encode_logs(&lists.logs, reference.as_ref().map(|it| &*it.logs)),
+        };
+        let [records, needed_records] = lists.record_runs;
         Box::new(WireSummary {
-            logs: encode_logs(&self.select_logs(listing), reference.map(|it| it.select_logs(listing)).as_deref()),
-            records: encode_runs(&self.records),
-            statements: encode_statements(&statements),
+            logs,
+            records,
+            statements: encode_statements(&lists.statements),
             requested_heads: self.requested_heads.clone(),
             convicted: self.convicted.clone(),
             lag_entry_count: self.lag_entry_count,
             priority_logs: self.priority_logs.clone(),
             out_of_order_blocks: self.out_of_order_blocks.clone(),
-            is_low_traffic: self.is_low_traffic,
+            flags: (u8::from(self.is_low_traffic) * IS_LOW_TRAFFIC) | (u8::from(is_dense) * IS_DENSE),
             partition: self.partition,
             extensions,
-            entry_requests: self.entry_requests.clone(),
-            needed_records: encode_runs(&self.needed_records),
+            entry_requests: lists.entry_requests.into_owned(),
+            needed_records,
         })
     }
 
@@ -311,21 +337,31 @@ impl Summary {
             require_range(count <= maximum, field, count)?;
         }
         let listing = reference.and_then(|reference| reference.listing.as_ref());
-        let mut logs = decode_logs(&wire.logs, reference.map(|it| it.select_logs(listing)).as_deref())?;
+        let (is_dense, reference_lists) = (wire.flags & IS_DENSE != 0, reference.map(Self::build_reference));
+        let lists = match is_dense {
+            true => SummaryLists::decode_dense(&wire.logs, reference_lists.as_ref())?,
+            false => SummaryLists {
+                logs: decode_logs(&wire.logs, reference_lists.as_ref().map(|it| &*it.logs))?.into(),
+                statements: decode_statements(&wire.statements)?.into(),
+                entry_requests: wire.entry_requests.into(),
+                record_runs: [wire.records, wire.needed_records],
+            },
+        };
+        let (mut logs, [records, needed_records]) = (lists.logs.into_owned(), lists.record_runs);
         if let Some((listing, reference)) = listing.zip(reference) {
             logs = listing.expand_phone_logs(logs, reference);
         }
         Ok(Self {
             logs,
-            records: decode_runs(&wire.records)?,
-            statements: decode_statements(&wire.statements)?,
+            records: decode_runs(&records)?,
+            statements: lists.statements.into_owned(),
             requested_heads: wire.requested_heads,
             convicted: wire.convicted,
             accused_logs: wire.extensions.read_field(ACCUSED_LOGS_TAG).unwrap_or_default(),
             lag_entry_count: wire.lag_entry_count,
             priority_logs: wire.priority_logs,
             out_of_order_blocks: wire.out_of_order_blocks,
-            is_low_traffic: wire.is_low_traffic,
+            is_low_traffic: wire.flags & IS_LOW_TRAFFIC != 0,
             defers_records: wire.extensions.read_field::<()>(DEFERS_RECORDS_TAG).is_some(),
             is_busy: wire.extensions.read_field::<()>(IS_BUSY_TAG).is_some(),
             is_overloaded: wire.extensions.read_field::<()>(IS_OVERLOADED_TAG).is_some(),
@@ -337,8 +373,8 @@ impl Summary {
             },
             destination: wire.extensions.read_field(DESTINATION_TAG),
             extensions: wire.extensions,
-            entry_requests: wire.entry_requests,
-            needed_records: decode_runs(&wire.needed_records)?,
+            entry_requests: lists.entry_requests.into_owned(),
+            needed_records: decode_runs(&needed_records)?,
             keys: Vec::new(),
             checkpoints: None,
             snapshot_requests: Vec::new(),
@@ -346,6 +382,7 @@ impl Summary {
             requested_decisions: Default::default(),
             followed_logs: None,
             listing: listing.cloned(),
+            is_dense,
         })
     }
 }
@@ -354,7 +391,7 @@ impl Summary {
 impl WireSummary {
     /// Claims all that a low-traffic charger may ask for.
     pub fn claim_low_traffic(&mut self, priority_logs: Vec<ChargerId>) {
-        (self.is_low_traffic, self.priority_logs) = (true, priority_logs);
+        (self.flags, self.priority_logs) = (self.flags | IS_LOW_TRAFFIC, priority_logs);
         self.extensions = Extensions::default().with_field(DEFERS_RECORDS_TAG, &()).expect("one empty field fits");
     }
 

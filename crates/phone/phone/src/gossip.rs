@@ -172,6 +172,7 @@ impl PhoneGossip {
                 phone.apply_finality_claims(self.charger, &mut self.claimed_receipts)?;
                 let summary = Summary::decode(*wire, None)?.retain_known_signers(&phone.region.directory);
                 let mut summary = Summary {
+                    is_dense: summary.is_dense && link.allows_dense_summary(),
                     keys: std::mem::take(&mut self.peer_keys),
                     checkpoints: self.peer_checkpoints.take(),
                     snapshot_requests: std::mem::take(&mut self.peer_snapshots),

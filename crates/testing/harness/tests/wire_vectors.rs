@@ -308,6 +308,7 @@ fn build_vectors() -> Vec<Value> {
     add_meter_value_vectors(&mut vectors);
     add_tariff_vectors(&mut vectors);
     add_digest_vectors(&mut vectors, &directory);
+    add_dense_summary_vectors(&mut vectors);
     vectors.0
 }
 
@@ -366,6 +367,31 @@ fn add_tariff_vectors(vectors: &mut Vectors) {
 }
 
 /// For a salt of 16 times the byte 5. The phone holds 300 entries of log 0, and the charger nothing.
+fn add_dense_summary_vectors(vectors: &mut Vectors) {
+    use cowbridge_sync::{EntryRequest, StatementPosition};
+
+    let tip = LogPosition { end: 300, fingerprint: 9, ..LogPosition::default() };
+    let validated = LogPosition { requests_authorizations: true, claimed_length: 200, authorized_end: 290, ..tip };
+    let signer = StatementPosition { counter: 90, fingerprint: 7, ..StatementPosition::request_signer(ChargerId(1)) };
+    let (logs, records) = (vec![validated, tip], [0..5, 1 << 44..(1 << 44) + 2].into());
+    let charger = Summary { logs, statements: vec![signer], records, is_dense: true, ..Summary::default() };
+    let phone = Summary {
+        logs: vec![LogPosition { start: 64, end: 250, fingerprint: 3, authorized_end: 250, ..tip }, tip],
+        statements: vec![StatementPosition::request_signer(ChargerId(0)), signer],
+        entry_requests: vec![EntryRequest { log: ChargerId(0), start: 250, entry_count: 50 }],
+        needed_records: [3..5, 7..8].into(),
+        ..Summary::default()
+    };
+    for (name, summary, reference) in
+        [("a charger", &charger, None), ("a phone that answers it", &phone, Some(&charger))]
+    {
+        let Summary { logs, statements, entry_requests, records, needed_records, .. } = summary;
+        let (input, message) =
+            ((logs, statements, entry_requests, records, needed_records), Message::Summary(summary.encode(reference)));
+        vectors.add_vector(&format!("message: dense summary of {name}"), input, encode(&message));
+    }
+}
+
 fn add_digest_vectors(vectors: &mut Vectors, directory: &Directory) {
     use cowbridge_sync::{LogSet, SummaryScope, ValleyDigests};
 

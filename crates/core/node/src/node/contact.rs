@@ -225,6 +225,7 @@ impl Contact {
             self.assumed_checkpoints.clear();
         }
         summary.followed_logs.take().into_iter().for_each(|logs| _ = try_send(Message::FollowedValleys(logs)));
+        summary.is_dense = self.link.allows_dense_summary();
         self.link.send(&Message::Summary(summary.encode(None)))?;
         self.phase = Phase::Upload(summary);
         Ok(())

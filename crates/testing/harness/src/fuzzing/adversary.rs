@@ -388,6 +388,9 @@ impl Adversary {
         if let Some(log) = input.arbitrary::<Option<u8>>()?.map(|log| ChargerId(log.into())) {
             (summary.destination, summary.trimmed_valleys) = (Some(log), [log].into_iter().collect());
         }
-        Ok(Message::Summary(summary.encode(reference)))
+        // A phone may answer in either coding.
+        summary.is_dense = input.arbitrary()?;
+        let reference = reference.map(|reference| Summary { is_dense: summary.is_dense, ..reference.clone() });
+        Ok(Message::Summary(summary.encode(reference.as_ref())))
     }
 }

@@ -100,7 +100,13 @@ pub fn fuzz_message(bytes: &[u8]) {
         _ => match decode(bytes) {
             Ok(Message::Summary(wire)) => {
                 let reference = Summary::decode((*wire).clone(), None).unwrap_or_default();
-                _ = Summary::decode(*wire, Some(&reference));
+                // What either coding decodes survives the dense one.
+                let reference = Summary { is_dense: true, ..reference };
+                if let Ok(answer) = Summary::decode(*wire, Some(&reference)) {
+                    let copy = Summary::decode(*answer.encode(Some(&reference)), Some(&reference)).unwrap();
+                    assert_eq!((copy.logs, copy.entry_requests), (answer.logs, answer.entry_requests));
+                    assert_eq!((copy.records, copy.needed_records), (answer.records, answer.needed_records));
+                }
             }
             Ok(Message::KeyDelivery(delivery)) => assert!(delivery.verify(founding.get_directory()).is_err()),
             Ok(Message::KeyPositions(positions)) => {

@@ -200,7 +200,14 @@ impl Run {
         messages.extend([Message::DecisionRequest(proof.lengths.keys().copied().collect()), summary.clone()]);
         let Ok(mut answers) = charger.exchange(&mut self.phone, &messages) else { return Ok(()) };
         if let (Message::Summary(sent), Some(Message::Summary(answer))) = (summary, answers.pop()) {
-            let reference = Summary::decode(*sent, None).expect("the phone has decoded it");
+            let mut reference = Summary::decode(*sent, None).expect("the phone has decoded it");
+            // A charger that has sent a scope keeps its positions indexed by log.
+            for message in &messages {
+                let Message::SummaryScope(scope) = message else { continue };
+                let listed = std::mem::replace(&mut reference.logs, vec![Default::default(); scope.log_count as usize]);
+                scope.logs.list_logs().iter().zip(listed).for_each(|(&log, position)| reference.logs[log] = position);
+                reference.listing = Some(cowbridge_sync::Listing { logs: scope.logs.clone(), ..Default::default() });
+            }
             Summary::decode(*answer, Some(&reference)).expect("an honest phone's summary decodes");
         }
         let mut messages = generate_list(input, 10, |input| self.adversary.generate_updates(input))?.concat();

@@ -157,7 +157,8 @@ fn count_carrying_phones(state: ValleyState) -> usize {
     deliver_distant_logs(&mut cooperative);
     let carries_log = |&driver: &DriverId| {
         cooperative.courier = LARGE.create_phone(driver, &MemoryDisk::new());
-        visit_charger(&mut cooperative, RELAY, 10_000);
+        // From about 10,000 bytes on, every phone takes all valleys.
+        visit_charger(&mut cooperative, RELAY, 9_000);
         let (mut destination, plug_in) =
             (cooperative.machines[NEIGHBOR].duplicate().unwrap(), cooperative.plan_plug_in(0));
         run_contact(&mut cooperative.courier, &mut destination.charger, plug_in, usize::MAX);

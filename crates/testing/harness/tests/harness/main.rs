@@ -18,6 +18,7 @@ mod concurrent_key_changes;
 mod credit;
 mod credit_movement;
 mod decision_proofs;
+mod dense_summaries;
 mod disks;
 mod distant_valleys;
 mod double_votes;

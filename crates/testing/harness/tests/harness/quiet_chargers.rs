@@ -124,7 +124,8 @@ fn first_short_window_finalizes_the_own_valley_and_then_the_one_with_its_validat
 #[test]
 fn statements_of_a_valley_wait_until_the_charger_can_verify_them() {
     let (mut cooperative, mut case_count) = (create_backlog(0), 0);
-    let lacking = read_quiet_summary(&mut cooperative);
+    // The size of a dense answer depends on the charger's counters, and both uploads must have the same bytes left.
+    let lacking = Summary { is_dense: false, ..read_quiet_summary(&mut cooperative) };
     let mut holding = lacking.clone();
     holding.statements.iter_mut().filter(|it| it.signer < ChargerId(4)).for_each(|position| position.counter = 100);
     for window_bytes in (3_000..16_000).step_by(100) {
@@ -203,7 +204,8 @@ fn phone_that_can_fill_the_window_requests_no_statements_from_a_charger_that_kno
         let (mut charger, _) = ScriptedCharger::connect(&FOUNDING, QUIET, &mut cooperative.courier, plug_in).unwrap();
         let upload = charger.exchange(&mut cooperative.courier, &[Message::Summary(summary.encode(None))]).unwrap();
         let Some(Message::Summary(wire)) = upload.last() else { panic!("upload={upload:?} does not end in a summary") };
-        assert_eq!(!wire.statements.is_empty(), requests_statements, "window_bytes={window_bytes}");
+        let answer = Summary::decode(*wire.clone(), Some(&summary)).unwrap();
+        assert_eq!(!answer.statements.is_empty(), requests_statements, "window_bytes={window_bytes}");
     }
 }
 

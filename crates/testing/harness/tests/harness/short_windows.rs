@@ -85,7 +85,7 @@ fn load_segments(cooperative: &mut Cooperative, bytes: Vec<u8>) {
 fn lagging_charger_finalizes_its_own_drivers_receipts_first() {
     // Its own valley is the one in which it lags least, so only the priority can put that valley first.
     let mut cooperative = create_backlog();
-    (0..4).for_each(|_| visit_lagging(&mut cooperative, 3_000));
+    (0..4).for_each(|_| visit_lagging(&mut cooperative, 2_700));
     assert!(get_lagging_replica(&cooperative).get_final_length(LAGGING) >= SESSION_COUNT);
     assert!(cooperative.machines[LAGGING].get_node().get_status().missing_entry_count > SESSION_COUNT);
     cooperative.run_relay_contact(LAGGING);
