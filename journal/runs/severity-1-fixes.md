@@ -31,7 +31,7 @@ The one of the charger found four, which are open too. The second and the last a
 
 | Script | Cause, by reading |
 | --- | --- |
-| `lost_entries_block_ratification` | `seals.rs` allows no ratification while the cited head cannot be traced |
+| `lost_entries_block_ratification` | `seals.rs` allows no ratification while the cited head cannot be traced. [Fixed](../bugs/0.6.0/cited-head-blocks-ratification.md) |
 | `clock_step_misdates_sales_after_power_cut` | `clock.rs` takes a step of under 90 days for elapsed time |
 | `desk_enrolled_member_sets_unset_clock` | Such a phone's key record names no member |
 | `future_entry_undoes_pruning_of_idle_valley` | `coverage.rs` takes that entry for a recent one |
@@ -55,9 +55,6 @@ After the last change to voting, 150 new seeds each of the main swarm and of thr
 
 ## Leads, from reading
 
-- A decision proof's tally ignores branches, and a proof is relayed with its padding. So a mixed or padded one can hide the true one. A proof above a quarter of the window never travels. A false one of the greatest length is requested for a week.
-- A charger with neither the seal nor the successor log counts a decision proof in full. Its new accept can then help to form a blocking set for chargers that hold the seal.
-- A destroyed log without credit or pending entries at the office is not in `abandon-log --blocked`, so it gets no proof.
 - False accusations can cost a low-traffic charger 17 replays in one step.
 - Any change in the first charger's last progress row makes some failures of `check` inconclusive.
 - A correction of a charger's clock by under 90 days counts as elapsed time. A snapshot under ten weeks ahead is not replaced.

@@ -57,7 +57,7 @@ plans of an abandoned log for good. We have not repeated the benchmark of one ch
 ## What stays
 
 - A forking charger can cite one branch in its successor log, while the lost validators have finalized another. The credit is
-  reissued by the first, so nobody ratifies the second. All final prefixes still extend one another.
+  reissued by the first, so nobody ratifies the second, unless the office [waives the first](cited-head-blocks-ratification.md). All final prefixes still extend one another.
 - The proof is gone if every charger that has finalized the entry loses its data directory, or has since left the branch of another
   log under the same digests. A claim on a branch that the charger does not hold is in no proof, not even for the shared prefix.
 - A node presumes that it can open a digest once it holds those lengths, because checking them all would read the archive. So a

@@ -6,7 +6,7 @@
 
 **Cause.** The cut-off charger built a proof, with the accept that the forker had signed under the closed plan. The receivers counted it under every plan, so two old accepts were a blocking set of the new one. Only the builder applied the seal.
 
-**Fix.** A receiver counts a proof's claims only as far as its seal covers their branch, or without a seal the head that the successor log cites. That only discards input. A blocking set that signs such accepts anew is still followed, as in 0.5.0.
+**Fix.** A receiver counts a proof's claims only as far as its seal covers their branch, or without a seal the head that the successor log cites. That only discards input. A blocking set that signs such accepts anew is still followed, as in 0.5.0. [A limit on accepts](accept-beyond-the-seal.md) has since replaced this rule.
 
 **Test.** `excluded_branch_stays_pending_after_seal.py`, on real processes.
 

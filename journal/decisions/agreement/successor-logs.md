@@ -61,7 +61,7 @@ fourth rule; in the harness, the office had booked 9 kWh of reissued credit with
 | Byzantine members and honest ones that accepted the other branch before the closure form a blocking set | The cited head limits ratifications, but not the accepts that follow a blocking set |
 | The shared validator loses its data directory before the seal arrives | Its guard has the fingerprints of its claims, but neither the cited head nor the entries that would convict the origin |
 
-Only a random run found the first, at seed 2766: the exhaustive checks then had no Byzantine member.
+Only a random run found the first, at seed 2766: the exhaustive checks then had no Byzantine member. [Release 0.6.0 closes it](../../bugs/0.6.0/accept-beyond-the-seal.md), and limits chargers by the seal too.
 
 ### The office's own rule
 
@@ -88,9 +88,9 @@ The seal first had only the terminal head. A restored office then finalized noth
 that branch and no charger held its end. So the seal also has the office's final prefix, and the office requests the sealed heads that it lacks.
 
 A copy of the office that lacks the seal cannot know of the reissue, so only the validators' rules protect it. The model checks that
-copy too (`has_copy_without_seal`), except in random runs with both a forking origin and a Byzantine member. It is a known issue.
+copy too (`has_copy_without_seal`), except in random runs with a forking origin, a Byzantine member and a lost data directory. It is a known issue.
 
-The model's validators get no seal of the abandoned log, so only its entries within the cited head must converge. That log has no
+In the model, only the entries beyond a seal need not converge. The abandoned log has no
 switch entry, transfer or certified fork there, and no replacement by last claims after a conviction.
 
 The lifecycle swarm also cuts off two or three of the newest validators, lets the decision plan others, and returns the old quorum with a forked branch.

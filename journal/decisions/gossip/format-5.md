@@ -13,6 +13,8 @@ Release 0.6.0 has one new ledger format and one new wire version. [The protocol]
 | Wire | `ReceiptCommitments` | Conflicting receipts whose entries are withheld |
 | Wire | Extensions 4 and 5 of a summary, in every version: earlier releases skip them | Overloaded chargers; accusations that wait for entries |
 | Wire | Extensions 6 and 10 of a summary, likewise | [Downloads by destination](download-destination.md) |
+| Ledger | The record `WaiveTerminalHead` | [Ratification beyond a cited head](../../bugs/0.6.0/cited-head-blocks-ratification.md) |
+| Wire | `DecisionOffer`, `DecisionRequest`, `DecisionProof`, `DecisionRejection` | [Decision proofs](../../bugs/0.6.0/abandoned-logs-diverge.md) |
 
 ## Rules for every addition
 

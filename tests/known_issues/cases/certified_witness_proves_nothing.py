@@ -1,17 +1,13 @@
-"""A charger that has finalized an abandoned log by certificate proves nothing without the signers' statements.
+"""A charger that has finalized an abandoned log by certificate proves that without the signers' statements.
 
 Promise: "what the lost validators have made final at one surviving charger becomes final at all" (docs/promises.md).
 The trigger is forced: a small cooperative has spare bytes, with which such statements arrive unrequested.
 
-Steps: W holds `north` as certified, so it requests none of its statements. Each phone loses its `relay-statements`
-before it visits W, which stands for the full windows of a large ledger. W finalizes a sale of A by certificate. All
-of `north` is destroyed, and its logs are abandoned. `--control` stops the deletion after the flood.
+Steps: W holds `north` as certified, so it requests none of its statements. Each phone lacks its `relay-statements`
+while it visits W, which stands for the full windows of a large ledger. W finalizes a sale of A by certificate. All
+of `north` is destroyed, and its logs are abandoned. `--control` stops hiding the statements after the flood.
 
-Expected: the sale becomes final at P, Q, R and S. Actual: it is final only at W after 32 days.
-
-Cause: crates/core/node/src/consensus/decision_proofs.rs counts a certificate's signatures as accepts, which need
-their signers' declared sets. W knows none, so its own check rejects the proof that it has built, although the
-receivers could count it.
+Expected: the sale becomes final at P, Q, R and S.
 """
 
 import csv
@@ -57,10 +53,16 @@ def run_case(cooperative, is_control):
     plug_in = cooperative.plug_in
 
     def plug_in_without_statements(phone, server, *options):
-        if server == WITNESS and (len(cooperative.processes) > 6 or not is_control):
-            for path in (cooperative.directory / phone).glob("relay-statements*"):
-                path.unlink()
-        return plug_in(phone, server, *options)
+        is_hidden = server == WITNESS and (len(cooperative.processes) > 6 or not is_control)
+        paths = (cooperative.directory / phone).glob("relay-statements*") if is_hidden else []
+        contents = {path: path.read_bytes() for path in paths}
+        for path in contents:
+            path.unlink()
+        result = plug_in(phone, server, *options)
+        # The new validators need each other's statements, and the courier passes W between them.
+        for path, content in contents.items():
+            path.write_bytes(content)
+        return result
 
     cooperative.plug_in = plug_in_without_statements
     cooperative.run_days(2, step_days=1)

@@ -1,17 +1,11 @@
-"""An entry that is final at one charger stays pending at the others, if its abandoned log has lost later entries.
-
-Promise: "What the lost validators have made final at one surviving charger becomes final at all, unless it conflicts
-with the head that a forking charger cites in its successor log" (docs/promises.md). Here no charger forks or lies.
+"""An entry that is final at one charger becomes final at the others, although its abandoned log has lost later entries.
 
 Steps: A sells 40 kWh, which D and the validators E to H finalize. A then sells more sessions than its secure directory
 holds, to a phone that never returns, and loses its data directory. A flood destroys E to H, and cuts D off. The
 treasurer abandons the logs. A waits for its lost entries, so the treasurer abandons its successor too, as the manual
 says. Then D returns. The control omits the further sessions.
 
-Expected: B, C and D have 41,000 Wh of final debits. Actual: B and C have 1,000 Wh, after 30 days.
-
-Cause: the successor cites the head in the secure directory, whose ancestors nobody holds. `count_covered_entries` in
-crates/core/node/src/consensus/seals.rs cannot trace that head, so it limits every ratification and every proof to 0.
+Expected: B, C and D have 41,000 Wh of final debits. Nobody can trace the head that the successor cites.
 """
 
 import csv

@@ -46,6 +46,13 @@ impl Federation {
         self.get_echo_rule().is_none_or(|rule| rule.is_required_by(self.get_own_set()))
     }
 
+    /// Lets the accepts of `signer` count although its set is unknown: its signature of a checkpoint says that the set
+    /// requires the planned one. Returns whether that is a change.
+    pub fn declare_checkpoint_signer(&mut self, signer: NodeIndex) -> bool {
+        let rule = self.get_echo_rule().filter(|_| self.get_declared_set(signer).is_none());
+        rule.map(|rule| rule.get_planned_set().clone()).is_some_and(|set| self.declare_quorum_set(signer, &set))
+    }
+
     /// Returns whether the signers of a checkpoint are a whole quorum or, for a node with short certificates,
     /// reach the certificate threshold.
     pub fn is_certificate(&self, has_signed: impl Fn(NodeIndex) -> bool) -> bool {
@@ -63,6 +70,12 @@ impl Succession {
     pub fn find_signable_length(&self, plan: PlanId, terms: Terms, final_length: u32) -> u32 {
         let may_sign = self.find_plan(plan).is_some_and(|it| it.federation.may_sign_checkpoints());
         if may_sign { terms.limit_accepts(plan, final_length) } else { 0 }
+    }
+
+    /// See [`Federation::declare_checkpoint_signer`].
+    pub fn declare_checkpoint_signer(&mut self, plan: PlanId, signer: NodeIndex) -> bool {
+        let federation = self.list_federations_mut().find(|(other, _)| *other == plan);
+        federation.is_some_and(|(_, federation)| federation.declare_checkpoint_signer(signer))
     }
 
     /// The validators of a closed plan may have been compromised since, so their signatures no longer count.

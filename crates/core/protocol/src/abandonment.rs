@@ -47,6 +47,7 @@ pub(crate) struct Abandonments {
     infos: BTreeMap<ChargerId, ChargerInfo>,
     /// The names without that suffix.
     original_names: BTreeMap<ChargerId, String>,
+    waived_logs: BTreeSet<ChargerId>,
 }
 
 impl Abandonments {
@@ -67,6 +68,10 @@ impl Abandonments {
                 self.original_names.insert(id, info.name.clone());
             }
         }
+    }
+
+    pub fn insert_waiver(&mut self, log: ChargerId) {
+        self.waived_logs.insert(log);
     }
 
     /// Repeats the suffix of each log whose name is in `reserved_names`.
@@ -120,6 +125,11 @@ impl Directory {
 
     pub fn list_abandoned_logs(&self) -> impl Iterator<Item = ChargerId> {
         self.abandonments.logs.keys().copied()
+    }
+
+    /// See [`PublicRecord::WaiveTerminalHead`](crate::PublicRecord::WaiveTerminalHead).
+    pub fn is_terminal_head_waived(&self, log: ChargerId) -> bool {
+        self.abandonments.waived_logs.contains(&log)
     }
 
     /// Returns whether `log` continues an abandoned one. Its index is then never a voter.

@@ -368,6 +368,7 @@ impl Directory {
                 self.insert_enrollment(record.value.number, (*charger, info), plan);
             }
             PublicRecord::AbandonLog(abandonment) => self.insert_abandonment(record.value.number, abandonment),
+            PublicRecord::WaiveTerminalHead { log } => self.abandonments.insert_waiver(*log),
             PublicRecord::PublishRelease(publication) => {
                 if self.publication.as_ref().is_none_or(|&(number, _)| number < record.value.number) {
                     let publication =

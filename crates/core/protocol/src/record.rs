@@ -195,6 +195,11 @@ pub enum PublicRecord {
     DefineTariff(crate::NamedTariff),
     AssignTariff(crate::TariffAssignment),
     SetHostPayouts(crate::HostPayouts),
+    /// From format 5. The office reissues nothing by the head of the abandoned `log` that its successor cites, so that
+    /// head no longer limits ratification. A seal still does.
+    WaiveTerminalHead {
+        log: ChargerId,
+    },
 }
 
 impl PublicRecord {

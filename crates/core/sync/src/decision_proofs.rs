@@ -5,14 +5,17 @@
 //! hashes that open their digests.
 //!
 //! A phone offers the lengths of its proofs before `Begin`, and the charger requests the logs that it needs. Its download
-//! has the proofs that exceed the offer. Without proofs, none of these messages is sent.
+//! has the proofs that the offer lacks. Without proofs, none of these messages is sent.
+//!
+//! Only a charger that holds the entries can *confirm* that the claims of a proof lie on one branch. An unconfirmed
+//! length therefore evicts no other proof, and suppresses one only in three contacts of four.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cowbridge_protocol::codec::{encode, require_range};
 use cowbridge_protocol::{
-    ChargerId, Claim, DecodeError, Directory, Statement, StatementDecoder, StatementEncoder, WireCertificate,
+    ChargerId, Claim, DecodeError, Directory, Hash, Statement, StatementDecoder, StatementEncoder, WireCertificate,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,10 +25,15 @@ use crate::{Link, Message, Salt, Sender};
 const DECISION_WIRE_VERSION: u32 = 5;
 /// Per contact and direction.
 pub const MAX_DECISION_PROOF_COUNT: usize = 8;
+/// Likewise, for one log. The first may be false.
+const MAX_LOG_PROOF_COUNT: usize = 2;
 /// Holds a proof for each of about 25 valleys.
 const MAX_CACHE_BYTES: usize = 1 << 20;
-/// A phone cannot check a proof, so a false one hides the true ones from it for this long.
 const MAX_PROOF_AGE_S: u64 = 7 * 86_400;
+/// A phone drops a proof after this many rejections. One may be a lie, or due to a record that the charger lacks.
+const MAX_REJECTION_COUNT: u8 = 3;
+/// One contact in this many ignores unconfirmed lengths, and one lets proofs exceed their share.
+const EXCEPTION_PERIOD: usize = 4;
 
 /// Per log, the number of entries that proofs show as decided.
 pub type DecisionOffer = BTreeMap<ChargerId, u32>;
@@ -73,14 +81,29 @@ pub struct DecisionProof {
     pub certificates: Vec<WireCertificate>,
 }
 
+impl DecisionProof {
+    pub fn compute_hash(&self) -> Hash {
+        blake3::hash(&encode(self)).into()
+    }
+}
+
+/// Returns whether the contact with `salt` transfers a proof although its recipient has an unconfirmed one as long.
+pub fn ignores_unconfirmed_lengths(salt: &Salt) -> bool {
+    salt.derive_salt("unconfirmed decision proofs").select_index(EXCEPTION_PERIOD) == 0
+}
+
 #[derive(Clone, Deserialize, PartialEq, Serialize)]
 struct CachedProof {
     proof: Arc<DecisionProof>,
+    hash: Hash,
     arrival_time: i64,
     byte_count: usize,
+    /// Empty at a phone.
+    confirmed_lengths: DecisionOffer,
+    rejection_count: u8,
 }
 
-/// The proofs that a party relays, oldest first. Each is the longest for some log.
+/// The proofs that a party relays.
 #[derive(Clone, Default, Deserialize, PartialEq, Serialize)]
 pub struct DecisionCache(Vec<CachedProof>);
 
@@ -89,19 +112,50 @@ impl DecisionCache {
         self.0.iter().filter_map(|cached| cached.proof.lengths.get(&log).copied()).fold(0, u32::max)
     }
 
-    /// Keeps `proof` if it names only abandoned logs, and is the longest for one of them.
+    pub fn get_confirmed_length(&self, log: ChargerId) -> u32 {
+        self.0.iter().filter_map(|cached| cached.confirmed_lengths.get(&log).copied()).fold(0, u32::max)
+    }
+
+    pub fn has_proof(&self, hash: &Hash) -> bool {
+        self.0.iter().any(|cached| cached.hash == *hash)
+    }
+
+    /// Keeps `proof` if it names only abandoned logs. [`Self::evict_proofs`] must follow before the next contact.
     pub fn insert_proof(&mut self, proof: Arc<DecisionProof>, directory: &Directory, time: i64) {
-        if proof.lengths.keys().all(|&log| directory.is_abandoned(log))
-            && proof.lengths.iter().any(|(&log, &length)| length > self.get_length(log))
-        {
-            self.0.push(CachedProof { byte_count: encode(&proof).len(), proof, arrival_time: time });
-            self.evict_proofs(time, |_, _| true);
+        let hash = proof.compute_hash();
+        if proof.lengths.keys().all(|&log| directory.is_abandoned(log)) && !self.has_proof(&hash) {
+            let (byte_count, confirmed_lengths) = (encode(&proof).len(), DecisionOffer::new());
+            self.0.push(CachedProof {
+                proof,
+                hash,
+                arrival_time: time,
+                byte_count,
+                confirmed_lengths,
+                rejection_count: 0,
+            });
         }
     }
 
-    /// Keeps the recent proofs that are the longest for a log, if `is_needed` holds for that log and length.
+    /// Notes that the proof with `hash` decides the first `length` entries of one branch of `log`.
+    pub fn confirm_length(&mut self, hash: &Hash, log: ChargerId, length: u32) {
+        for cached in self.0.iter_mut().filter(|cached| cached.hash == *hash && length > 0) {
+            merge_offer(&mut cached.confirmed_lengths, &[(log, length)].into());
+        }
+    }
+
+    /// Counts one rejection of each proof in `hashes`.
+    pub fn count_rejections(&mut self, hashes: &[Hash]) {
+        self.0.retain_mut(|cached| {
+            cached.rejection_count += u8::from(hashes.contains(&cached.hash));
+            cached.rejection_count < MAX_REJECTION_COUNT
+        });
+    }
+
+    /// Keeps the recent proofs with a length that no other has confirmed, if `is_needed` holds for that log and length.
+    /// Confirmed proofs have priority, and then newer ones.
     pub fn evict_proofs(&mut self, time: i64, is_needed: impl Fn(ChargerId, u32) -> bool) {
         let (mut covered_lengths, mut byte_count) = (DecisionOffer::new(), 0);
+        self.0.sort_by_key(|cached| !cached.confirmed_lengths.is_empty());
         self.0.reverse();
         self.0.retain(|cached| {
             let mut lengths = cached.proof.lengths.iter();
@@ -110,7 +164,7 @@ impl DecisionCache {
                 && lengths.any(|(&log, length)| Some(length) > covered_lengths.get(&log) && is_needed(log, *length));
             if is_kept {
                 byte_count += cached.byte_count;
-                merge_offer(&mut covered_lengths, &cached.proof.lengths);
+                merge_offer(&mut covered_lengths, &cached.confirmed_lengths);
             }
             is_kept
         });
@@ -126,21 +180,46 @@ impl DecisionCache {
         }
     }
 
-    /// Sends the proofs that are the longest for a log, if `is_needed` holds for that log and length. `salt` selects the
-    /// first, because they may not all fit.
+    /// Sends the proofs that `offer` lacks. It is the phone's, which nobody has checked.
+    pub fn send_unoffered_proofs(&self, sender: &mut Sender, salt: &Salt, offer: &DecisionOffer) {
+        let ignores_offer = !self.0.is_empty() && ignores_unconfirmed_lengths(salt);
+        self.send_proofs(sender, salt, |log, length| {
+            ignores_offer || offer.get(&log).is_none_or(|&offered| offered < length || offered > self.get_length(log))
+        });
+    }
+
+    /// Sends the proofs with a length for which `is_needed` holds, and which no proof sent before has confirmed. Confirmed
+    /// ones go first, and otherwise `salt` selects the first.
     pub fn send_proofs(&self, sender: &mut Sender, salt: &Salt, is_needed: impl Fn(ChargerId, u32) -> bool) {
-        let is_sent = |cached: &&CachedProof| {
-            cached.proof.lengths.iter().any(|(&log, &length)| is_needed(log, length) && length == self.get_length(log))
-        };
-        if sender.get_wire_version() >= Some(DECISION_WIRE_VERSION) {
-            let mut proofs = Vec::from_iter(self.0.iter().filter(is_sent));
-            let rotation = salt.select_index(proofs.len());
-            proofs.rotate_left(rotation);
-            sender.limit_bytes(LIMITS.decision_proofs.scale_bytes(sender.get_window_bytes()), |sender| {
-                for cached in proofs.into_iter().take(MAX_DECISION_PROOF_COUNT) {
-                    sender.send_message(&Message::DecisionProof(cached.proof.clone()));
-                }
-            });
+        if self.0.is_empty() || sender.get_wire_version() < Some(DECISION_WIRE_VERSION) {
+            return;
+        }
+        let mut proofs = Vec::from_iter(&self.0);
+        salt.rotate_items(&mut proofs);
+        proofs.sort_by_key(|cached| cached.confirmed_lengths.is_empty());
+        let mut budget_bytes = LIMITS.decision_proofs.scale_bytes(sender.get_window_bytes());
+        let allows_large_proof = salt.derive_salt("large decision proofs").select_index(EXCEPTION_PERIOD) == 0;
+        let (mut sent_lengths, mut sent_count) = (DecisionOffer::new(), 0);
+        let mut log_proof_counts = BTreeMap::new();
+        for CachedProof { proof, byte_count, confirmed_lengths, .. } in proofs {
+            let is_new = |(&log, length)| {
+                Some(length) > sent_lengths.get(&log)
+                    && log_proof_counts.get(&log) < Some(&MAX_LOG_PROOF_COUNT)
+                    && is_needed(log, *length)
+            };
+            let max_bytes = match sent_count == 0 && allows_large_proof {
+                true => budget_bytes.max(sender.allot_bytes(LIMITS.large_proofs)),
+                false => budget_bytes,
+            };
+            if sent_count < MAX_DECISION_PROOF_COUNT
+                && *byte_count <= max_bytes
+                && proof.lengths.iter().any(is_new)
+                && sender.send_message(&Message::DecisionProof(proof.clone()))
+            {
+                (sent_count, budget_bytes) = (sent_count + 1, budget_bytes.saturating_sub(*byte_count));
+                merge_offer(&mut sent_lengths, confirmed_lengths);
+                proof.lengths.keys().for_each(|&log| *log_proof_counts.entry(log).or_default() += 1);
+            }
         }
     }
 }

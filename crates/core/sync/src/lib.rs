@@ -56,7 +56,9 @@ pub use checkpoints::{
     CertifiedValleys, CheckpointCache, CheckpointId, CheckpointPosition, CheckpointQueue, CheckpointSubject,
     CheckpointUpdate, HeldCheckpoint, HeldTransfers, ReceivedCheckpoint, TransferUpdate, ValleyCheckpoints,
 };
-pub use decision_proofs::{DecisionCache, DecisionOffer, DecisionProof, MAX_DECISION_PROOF_COUNT, StatementFlight};
+pub use decision_proofs::{
+    DecisionCache, DecisionOffer, DecisionProof, MAX_DECISION_PROOF_COUNT, StatementFlight, ignores_unconfirmed_lengths,
+};
 pub use evidence::{AccusationClass, EvidencePosition, MAX_ACCUSATION_BYTES_PER_CONTACT, MAX_RELAYED_COMMITMENT_COUNT};
 pub use history::{
     MAX_MISSING_LOG_COUNT, MAX_MISSING_RUN_COUNT, MissingDataReport, RecordRanges, RecordRequest,

@@ -143,6 +143,8 @@ pub enum Message {
     /// The offered logs whose proofs the charger needs. It precedes its summary, unless it would be empty.
     DecisionRequest(std::collections::BTreeSet<ChargerId>),
     DecisionProof(Arc<crate::DecisionProof>),
+    /// The hashes of the uploaded decision proofs that prove none of their lengths. It begins the download.
+    DecisionRejection(Vec<cowbridge_protocol::Hash>),
     /// Any kind of a later release. The link skips it. New kinds go directly above this variant.
     #[serde(other)]
     Unknown,
@@ -219,6 +221,7 @@ impl Message {
             | Self::CodedStatement(_)
             | Self::DecisionOffer(_)
             | Self::DecisionRequest(_)
+            | Self::DecisionRejection(_)
             | Self::DecisionProof(_) => Item::Statements,
             Self::CheckpointPositions(_) | Self::Checkpoint(_) | Self::TransferUpdate(_) => Item::Checkpoints,
             Self::Records(_) | Self::KeyDelivery(_) => Item::Records,

@@ -36,7 +36,7 @@ pub struct Limits {
     /// Statements that the charger of the contact does not request itself, which anyone can claim that another does,
     /// and those that are much larger than the others.
     pub unusual_statements: Share,
-    /// A phone cannot check them. One takes about 40 kB.
+    /// A phone cannot check them. One takes about 40 kB. A larger one gets `large_proofs` in some contacts.
     pub decision_proofs: Share,
     /// Revocations, allowances and public records, which only the office can sign.
     pub urgent_records: Share,

@@ -4,15 +4,15 @@
 //! first entry cites. Once that entry is final, an honest charger has sold nothing beyond that head, and never will.
 //!
 //! The office seals the log at that head before it books or reissues anything by it. Its node then finalizes no other
-//! branch.
+//! branch. If it will reissue nothing by that head, it *waives* it instead, so that validators can ratify other entries.
 
 use std::collections::HashMap;
 
-use cowbridge_protocol::{ChargerId, Claim, DriverId};
+use cowbridge_protocol::{ChargerId, Claim, DriverId, LedgerFormat};
 
 use crate::books::Outflow;
 use crate::stopped_log::StoppedLog;
-use crate::{CreditPositions, Office};
+use crate::{CreditPositions, IndexReservations, Office, RecordStatus};
 
 /// How far the charger of an abandoned log has come.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -54,6 +54,31 @@ impl<'a> AbandonedLogs<'a> {
         logs.filter(|&log| !StoppedLog::is_sealed(self.office, log)).filter_map(find_head).collect()
     }
 
+    /// Lists the logs whose cited head may keep validators from ratifying, although no credit is reissued by it.
+    pub(crate) fn list_waivable_logs(self) -> Vec<ChargerId> {
+        let (node, replica) = (&self.office.node, self.office.node.get_replica());
+        let directory = replica.get_directory();
+        let is_obstructed = |log| {
+            let head = directory.find_successor_log(log).and_then(|successor| replica.find_cited_head(successor));
+            head.is_some_and(|head| match node.find_conviction(log) {
+                // Another copy of the office may have reissued the credit before the conviction.
+                Some(_) => {
+                    let number = directory.find_succession(log).map(|record| record.value.number);
+                    number.is_some_and(|number| RecordStatus::new(self.office).is_sole_signer_since(number))
+                        || IndexReservations::new(self.office).is_original_office()
+                }
+                None => !self.holds_head(log, head) && node.get_decided_length(log) > replica.get_final_length(log),
+            })
+        };
+        let logs = directory.list_abandoned_logs().filter(|&log| {
+            !directory.is_terminal_head_waived(log)
+                && !StoppedLog::is_sealed(self.office, log)
+                && self.assess_ending(log) == Some(LogEnding::Unknown)
+                && is_obstructed(log)
+        });
+        if directory.can_write_format(LedgerFormat::VERSION_5) { logs.collect() } else { Vec::new() }
+    }
+
     /// Returns whether the office holds `log` up to a terminal head, and its seal allows no other branch. No other
     /// entries can then take those sequence numbers in the books, even if the charger has forked.
     pub(crate) fn is_sealed_at_terminal_head(self, log: ChargerId) -> bool {
@@ -68,6 +93,9 @@ impl<'a> AbandonedLogs<'a> {
         let (node, replica) = (&self.office.node, self.office.node.get_replica());
         replica.get_directory().is_abandoned(log).then(|| match self.find_cited_head(log) {
             _ if node.find_conviction(log).is_some() || replica.get_directory().is_contested(log) => LogEnding::Unknown,
+            _ if replica.get_directory().is_terminal_head_waived(log) && !self.is_sealed_at_terminal_head(log) => {
+                LogEnding::Unknown
+            }
             Some(head) if self.holds_terminal_head(log, head) => LogEnding::Terminal(head),
             Some(head) if replica.get_held_length(log) < head.length && self.has_running_successor(log) => {
                 LogEnding::Awaited

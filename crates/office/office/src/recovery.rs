@@ -111,6 +111,16 @@ impl<'a> RecordStatus<'a> {
             && self.list_foreign_records().is_empty()
     }
 
+    /// Returns whether this directory has signed the record `number`, and no copy has signed any record since.
+    pub(crate) fn is_sole_signer_since(self, number: RecordNumber) -> bool {
+        let held_end = self.office.node.get_replica().get_held_records().last().map_or(0, |run| run.end);
+        let next_number = self.office.guard.next_number;
+        Epoch::from_record(number) == Epoch::from_record(next_number)
+            && number < next_number
+            && held_end <= next_number
+            && self.office.has_lease()
+    }
+
     /// For a signature that could repeat the effect of a missing record.
     pub(crate) fn require_all_records(self) -> Result<(), OfficeError> {
         match self.count_missing_records() {

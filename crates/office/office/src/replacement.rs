@@ -197,6 +197,9 @@ impl<'a> Replacements<'a> {
     fn sign_replacements(&mut self, time: i64) -> Result<Vec<Replacement>, OfficeError> {
         LogAbandoner::new(self.office).confirm_successors(time)?;
         self.seal_terminal_heads(time)?;
+        for log in AbandonedLogs::new(self.office).list_waivable_logs() {
+            self.office.sign_public(&PublicRecord::WaiveTerminalHead { log }, time)?;
+        }
         let mut replacements = Vec::new();
         for StrandedCredit { driver, charger, replaceable_wh, .. } in self.list_stranded_credit()? {
             if replaceable_wh == 0 || self.office.registry.members[&driver].is_closed {

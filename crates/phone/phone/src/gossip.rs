@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use cowbridge_protocol::{ChargerId, Receipt, ReceiptTerms, StatementBatch};
 use cowbridge_sync::{
-    CheckpointPosition, ContactError, DIGEST_WIRE_VERSION, KeyPosition, Link, MAX_RECEIPT_QUERY_COUNT,
-    MAX_RELAYED_COMMITMENT_COUNT, MAX_UNDIGESTED_LOG_COUNT, Message, MissingDataReport, Peer, ReceiptStatus, Salt,
-    SnapshotRequest, Summary, check_invalid_signature_count, tolerate_unknown_charger,
+    CheckpointPosition, ContactError, DIGEST_WIRE_VERSION, KeyPosition, Link, MAX_DECISION_PROOF_COUNT,
+    MAX_RECEIPT_QUERY_COUNT, MAX_RELAYED_COMMITMENT_COUNT, MAX_UNDIGESTED_LOG_COUNT, Message, MissingDataReport, Peer,
+    ReceiptStatus, Salt, SnapshotRequest, Summary, check_invalid_signature_count, tolerate_unknown_charger,
 };
 
 use serde_bytes::ByteBuf;
@@ -47,6 +47,8 @@ pub(crate) struct PhoneGossip {
     peer_missing_data: MissingDataReport,
     peer_snapshots: Vec<SnapshotRequest>,
     requested_decisions: BTreeSet<ChargerId>,
+    decision_proof_count: usize,
+    has_decision_rejection: bool,
     /// The lists of segments that have come ahead of a receipt.
     receipted_lists: Vec<ByteBuf>,
     unverified_statements: StatementBatch,
@@ -75,6 +77,8 @@ impl PhoneGossip {
             peer_missing_data: MissingDataReport::default(),
             peer_snapshots: Vec::new(),
             requested_decisions: BTreeSet::new(),
+            decision_proof_count: 0,
+            has_decision_rejection: false,
             receipted_lists: Vec::new(),
             unverified_statements: StatementBatch::default(),
             has_commitments: false,
@@ -234,7 +238,16 @@ impl PhoneGossip {
             (Phase::Download, Message::TransferUpdate(update)) => {
                 phone.relay.checkpoints.cache.receive_transfer_update(&update, &phone.region.directory)?
             }
-            (Phase::Download, Message::DecisionProof(proof)) => {
+            (Phase::Download, Message::DecisionRejection(hashes))
+                if !self.has_decision_rejection && hashes.len() <= MAX_DECISION_PROOF_COUNT =>
+            {
+                self.has_decision_rejection = true;
+                phone.relay.decisions.count_rejections(&hashes)
+            }
+            (Phase::Download, Message::DecisionProof(proof))
+                if self.decision_proof_count < MAX_DECISION_PROOF_COUNT =>
+            {
+                self.decision_proof_count += 1;
                 phone.relay.decisions.insert_proof(proof, &phone.region.directory, time)
             }
             (Phase::Download, Message::SnapshotPiece(piece)) => phone.relay.snapshots.receive_piece(piece)?,

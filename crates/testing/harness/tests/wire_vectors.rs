@@ -262,6 +262,8 @@ fn build_vectors() -> Vec<Value> {
     let successor = Some(cowbridge_protocol::SuccessorLog { log: ChargerId(9), voter, info, first_plan });
     let abandonment = PublicRecord::AbandonLog(cowbridge_protocol::Abandonment { log: voter, successor });
     vectors.add_vector("body of an abandonment", &abandonment, encode(&abandonment));
+    let waiver = PublicRecord::WaiveTerminalHead { log: voter };
+    vectors.add_vector("body of a waiver of the terminal head", &waiver, encode(&waiver));
     let content = RecordContent::new_rekeyed(192, (&packed.0, &packed.1), false, network, (&keys, id));
     vectors.add_vector("record 192, under that key", packed, encode(&Record::sign(content, network, &office_key)));
     let (mut directory, mut keys) = (directory.clone(), keys);
@@ -438,7 +440,9 @@ fn add_checkpoint_vectors(vectors: &mut Vectors, directory: &Directory, charger_
     vectors.add_message("decision offer", Message::DecisionOffer(lengths.clone()));
     vectors.add_message("decision request", Message::DecisionRequest([log].into()));
     let proof = cowbridge_sync::DecisionProof { lengths, openings: vec![(log, claim)], ..Default::default() };
+    let rejection = Message::DecisionRejection(vec![proof.compute_hash()]);
     vectors.add_message("decision proof without signatures", Message::DecisionProof(proof.into()));
+    vectors.add_message("rejection of that proof", rejection);
     let name = "positions that list it, for a salt of 16 times the byte 5";
     vectors.add_message(name, Message::CheckpointPositions(vec![position]));
     let item = ListedItem { log, kind: ListedKind::Transfer, sequence: 0, key_id: None, ciphertext: &[] };

@@ -6,8 +6,8 @@ use itertools::iproduct;
 use crate::is_large_run;
 use crate::model::Head;
 use crate::model::regions::{
-    ABANDONED_LOG, AGREEMENT, AbandonmentSpec, CERTIFIED_FINALITY, Cooperative, Defect, ESCROW_LIMIT, LogSpec, Records,
-    SINGLE_BOOKING, SINGLE_REISSUE, SUCCESSOR_LOG,
+    ABANDONED_LOG, AGREEMENT, AbandonmentSpec, CERTIFIED_FINALITY, CONVERGENCE, Cooperative, Defect, ESCROW_LIMIT,
+    LogSpec, Records, SINGLE_BOOKING, SINGLE_REISSUE, SUCCESSOR_LOG,
 };
 use crate::regions::{BYZANTINE, create_plan};
 
@@ -26,7 +26,7 @@ fn create_abandonment(credit: u32, is_origin_forking: bool) -> Cooperative {
         logs: vec![create_log(successor_heads), LogSpec { may_stop: true, ..create_log(abandoned_heads) }],
         records: vec![Records::PLAN, Records::CLOSURE],
         start_plans: vec![1],
-        abandonment: Some(AbandonmentSpec { credit, is_origin_forking }),
+        abandonment: Some(AbandonmentSpec { credit, is_origin_forking, has_early_waiver: true }),
         has_copy_without_seal: true,
         ..Cooperative::default()
     }
@@ -95,8 +95,10 @@ fn lost_validators_cannot_certify_an_abandoned_log() {
 #[test]
 fn all_events_around_an_abandonment_keep_every_invariant() {
     let seed_count = if is_large_run() { 10_000 } else { 60 };
-    let faults = [(false, true), (true, false), (true, true)];
-    for ((is_origin_forking, has_byzantine_node), old_nodes) in iproduct!(faults, [[0, 1, 2, 3], [0, 3, 10, 11]]) {
+    let faults = [(false, true, true), (true, false, true), (true, true, true), (true, true, false)];
+    for ((is_origin_forking, has_byzantine_node, has_data_loss), old_nodes) in
+        iproduct!(faults, [[0, 1, 2, 3], [0, 3, 10, 11]])
+    {
         let mut cooperative = create_abandonment(2, is_origin_forking);
         let shared_node = if has_byzantine_node { BYZANTINE } else { NodeIndex(7) };
         for log in &mut cooperative.logs {
@@ -106,8 +108,9 @@ fn all_events_around_an_abandonment_keep_every_invariant() {
         let cooperative = Cooperative {
             honest_count: 7 + usize::from(!has_byzantine_node),
             byzantine_nodes: Vec::from_iter(has_byzantine_node.then_some(BYZANTINE)),
-            has_copy_without_seal: !(is_origin_forking && has_byzantine_node),
-            unreliable_node: Some(3),
+            has_copy_without_seal: !(is_origin_forking && has_byzantine_node && has_data_loss),
+            abandonment: cooperative.abandonment.map(|spec| AbandonmentSpec { has_early_waiver: false, ..spec }),
+            unreliable_node: has_data_loss.then_some(3),
             ..cooperative
         };
         let states = cooperative.run_randomly(seed_count).unwrap();
@@ -132,15 +135,32 @@ fn office_books_no_reissued_credit_if_a_validator_loses_its_data() {
     check_office_rules(Cooperative { unreliable_node: Some(1), ..create_abandonment(1, true) });
 }
 
-/// Node 0 accepts the other branch before the decision, and forms a blocking set with the Byzantine node. The cited head
-/// limits only ratifications, so nodes 1 and 2 accept that branch after their echo of the successor.
+/// Node 0 accepts the other branch before the decision, and forms a blocking set with the Byzantine node. Nodes 1 and 2
+/// must not follow them after their echo of the successor. Not even a copy of the office without the seal then books it.
 #[test]
-fn office_books_no_reissued_credit_if_a_blocking_set_claims_the_other_branch() {
+fn blocking_set_makes_no_sale_of_reissued_credit_final() {
     let mut cooperative = Cooperative { honest_count: 3, ..create_abandonment(1, true) };
     for log in &mut cooperative.logs {
         log.plans[1] = create_plan(3, [NodeIndex(0), NodeIndex(1), NodeIndex(2), BYZANTINE]);
         log.heads = Head::parse_list("a");
     }
-    assert!(!cooperative.can_violate(None, SINGLE_BOOKING), "control");
-    check_office_rules(Cooperative { byzantine_nodes: vec![BYZANTINE], ..cooperative });
+    assert!(!cooperative.can_violate(Defect::AcceptBeyondCitedHead, SINGLE_BOOKING), "control");
+    cooperative.byzantine_nodes = vec![BYZANTINE];
+    assert!(cooperative.can_violate(Defect::AcceptBeyondCitedHead, SINGLE_BOOKING));
+    let with_seal = Cooperative { has_copy_without_seal: false, ..cooperative.clone() };
+    assert!(!with_seal.can_violate(Defect::AcceptBeyondCitedHead, SINGLE_BOOKING));
+    for invariant in [SINGLE_BOOKING, AGREEMENT, CONVERGENCE] {
+        assert!(!cooperative.can_violate(None, invariant), "{invariant}");
+    }
+}
+
+/// The honest origin has lost its entries, and cites none. The forking one cites another branch.
+#[test]
+fn final_entries_beyond_the_cited_head_converge_unless_their_credit_is_reissued() {
+    for is_origin_forking in [false, true] {
+        let cooperative = create_abandonment(1, is_origin_forking);
+        assert!(is_origin_forking || cooperative.can_violate(Defect::UnwaivedTerminalHead, CONVERGENCE));
+        assert!(!is_origin_forking || cooperative.can_violate(Defect::ReissueAfterWaiver, SINGLE_BOOKING));
+        assert!(!cooperative.can_violate(None, CONVERGENCE));
+    }
 }

@@ -64,7 +64,8 @@ impl Certifier<'_> {
             if is_known && can_extend() && self.replica.certify_claim(log, claim, self.identity) {
                 self.checkpoints.storage.unsaved_logs.push(log);
                 self.checkpoints.storage.raise_first_plan(&checkpoint.valley, head.prefix.next_plan);
-            } else if claim.length > self.replica.get_certified_length(log) {
+            } else if claim.length > self.replica.get_certified_length(log) && !self.replica.is_beyond_seal(log, &claim)
+            {
                 self.checkpoints.unmerged_valleys.insert(valley);
             }
         }

@@ -218,13 +218,15 @@ impl ConsensusContext<'_> {
         for (lane, (&id, mut length)) in batch.logs.iter().zip(lengths).enumerate() {
             let log = self.replica.get_log(id);
             if length > log.get_length(phase) && log.can_claim(phase) {
+                let mut limit = u32::MAX;
                 if phase == VotePhase::Ratified {
                     length = length.min(self.find_followed_ratification_limit(id));
                 } else if phase == VotePhase::Accepted {
                     length = length.min(self.find_followed_booking_limit(id));
+                    limit = self.find_followed_accept_limit(id);
                 }
                 has_new_echo |= self.check_and_echo(id, length) && self.replica.get_log(id).get_checked() > length;
-                BallotEditor::new(self.replica, id).back_followed_branch(phase, length);
+                BallotEditor::new(self.replica, id).back_followed_branch(phase, length.min(limit));
                 let log = self.replica.get_log(id);
                 unchecked_lengths[lane] = if length > log.get_length(phase) { length } else { 0 };
             }
@@ -236,7 +238,7 @@ impl ConsensusContext<'_> {
     }
 
     /// The node accepts an entry that it cannot check yet only if that entry is final without this accept. So an honest
-    /// node has checked every accepted entry, even if a blocking set is Byzantine.
+    /// node has checked every accepted entry, even if a blocking set is Byzantine. The same holds beyond the accept limit.
     fn accept_unchecked_entries(&mut self, batch: &Batch, justified_lengths: &Lanes) {
         let lengths = self.limit_to_confirmed_lengths(batch, justified_lengths);
         for (&id, length) in batch.logs.iter().zip(lengths).filter(|&(_, length)| length > 0) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cowbridge_fba::{Federation, QuorumPolicy, Succession};
+use cowbridge_fba::{Federation, PlanId, QuorumPolicy, Succession};
 use cowbridge_protocol::{ChargerId, Statement, ValleyIndex, Valleys, VotePhase};
 
 use super::member::{Member, PhaseClaim};
@@ -235,6 +235,16 @@ impl Committee {
         replica.mark_valley_dirty(valley);
         self.validators.declare_quorum_set(statement, &quorum_set, replica.get_directory().get_plans())
             && self.update_members(replica)
+    }
+
+    /// See [`Federation::declare_checkpoint_signer`]. A statement of `signer` takes precedence.
+    pub(super) fn declare_checkpoint_signer(&mut self, plan: PlanId, signer: ChargerId, replica: &mut Replica) {
+        if self.is_member(signer)
+            && self.find_latest(signer).is_none()
+            && self.validators.declare_checkpoint_signer(plan, signer)
+        {
+            replica.mark_valley_dirty(self.valley);
+        }
     }
 
     /// Returns the statements whose echoes or accepts were counted since the last call.

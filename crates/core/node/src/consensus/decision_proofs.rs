@@ -3,43 +3,36 @@
 //! An entry of such a log may be final at this node alone. The node offers a proof of it until the log is *settled* at
 //! that length: a quorum of the newest plan has accepted it, which leaves an honest blocking set for everyone else.
 //!
-//! A proof adds no rule. Its claims are counted like those of any statement, on the branch that they name, and
-//! only as far as the log's seal covers that.
+//! A proof adds no rule. Its claims are counted like those of any statement, on the branch that they name.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cowbridge_fba::Succession;
+use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
     Certificate, ChargerId, Claim, Hash, ReceivedStatement, Statement, ValleyIndex, VerifyError, VotePhase,
-    WireCertificate,
 };
-use cowbridge_sync::{DecisionCache, DecisionOffer, DecisionProof, StatementFlight, verify_statements};
+use cowbridge_sync::{
+    DecisionCache, DecisionOffer, DecisionProof, Salt, ignores_unconfirmed_lengths, verify_statements,
+};
 
-use super::members::FINALIZING_SIDES;
-use super::validators::declare_quorum_set;
+use super::fork::Fork;
+use super::proof_tally::{MAX_CERTIFICATE_COUNT, MAX_STATEMENT_COUNT, ProofTally, Signatures, open_statement};
 use super::{Consensus, ConsensusContext};
 use crate::evidence::EvidenceStore;
 use crate::replica::LANE_COUNT;
 use crate::{NodeError, Replica, ValleyState};
 
-/// Bounds the signatures that one proof makes the node verify.
-const MAX_STATEMENT_COUNT: usize = 512;
-const MAX_CERTIFICATE_COUNT: usize = 8;
 /// Entries that arrive can open further digests, so an incomplete proof is built again after this time.
 const REBUILD_INTERVAL_S: u64 = 3_600;
-/// A Byzantine signer can pad its statements. A proof takes those of a higher multiple of this size last.
-const SIZE_CLASS_BYTES: usize = 8 * 1_024;
-
-/// The longest claim per log, signer and phase.
-type SignedClaims = BTreeMap<(ChargerId, ChargerId, VotePhase), Claim>;
+/// A larger proof is cut to half of its logs, and the others follow in a further one. It is half of the longest message.
+const MAX_SHARED_PROOF_BYTES: usize = 128 * 1_024;
 
 #[derive(Default)]
 pub(super) struct Decisions {
     pub cache: DecisionCache,
-    /// Those of the proofs, beyond the final lengths.
-    claims: SignedClaims,
+    /// By hash, the lengths and the tally of each cached proof whose claims the node counts.
+    tallies: BTreeMap<Hash, (DecisionOffer, ProofTally)>,
     /// The valleys whose stored statements this process has given back to the committees.
     restored_valleys: BTreeSet<ValleyIndex>,
     /// Per valley, the lengths that the node has last tried to prove, and when.
@@ -49,87 +42,7 @@ pub(super) struct Decisions {
 impl Decisions {
     /// Lists each claim of a proof on `log`, with its signer and phase.
     pub fn list_claims(&self, log: ChargerId) -> impl Iterator<Item = ((ChargerId, VotePhase), Claim)> {
-        let claims =
-            self.claims.range((log, ChargerId(0), VotePhase::Echoed)..).take_while(move |(key, _)| key.0 == log);
-        claims.map(|(&(_, signer, phase), &claim)| ((signer, phase), claim))
-    }
-}
-
-fn insert_claim(claims: &mut SignedClaims, key: (ChargerId, ChargerId, VotePhase), claim: Claim) {
-    claims.entry(key).and_modify(|held| *held = claim.max(*held)).or_insert(claim);
-}
-
-/// Lists the echoes and accepts of `statement` in `valley`, without those whose digest `find_hash` does not open.
-fn open_statement(
-    statement: &Statement,
-    valley: ValleyIndex,
-    replica: &Replica,
-    find_hash: impl Fn(ChargerId, u32) -> Option<Hash>,
-) -> Vec<(ChargerId, VotePhase, Claim)> {
-    let mut claims = Vec::new();
-    for section in statement.list_valley_sections(replica.get_directory().get_valleys(), valley) {
-        for phase in FINALIZING_SIDES {
-            let hashes = section.list_digested(phase).map(|(log, length)| find_hash(log, length));
-            let hashes = hashes.collect::<Option<Vec<_>>>().filter(|hashes| section.matches_digest(phase, hashes));
-            let digested = section.list_digested(phase).zip(hashes.into_iter().flatten());
-            claims.extend(digested.map(|((log, length), hash)| (log, phase, Claim { length, hash })));
-            let explicit_claims = section.list_explicit_claims().iter();
-            claims.extend(explicit_claims.filter_map(|it| Some((it.log, phase, it.claims[phase as usize]?))));
-        }
-    }
-    claims
-}
-
-/// Counts the signatures of one proof, by the sets that its own statements declare. It counts lengths on whatever
-/// branch, so that a node can relay a proof without the entries.
-struct ProofTally<'a> {
-    replica: &'a Replica,
-    valley: ValleyIndex,
-    succession: Succession,
-    claims: SignedClaims,
-}
-
-impl<'a> ProofTally<'a> {
-    fn new(valley: ValleyIndex, consensus: &Consensus, replica: &'a Replica) -> Self {
-        let succession = consensus.list_committees()[usize::from(valley)].get_succession().clone();
-        Self { replica, valley, succession, claims: SignedClaims::new() }
-    }
-
-    fn add_statement(&mut self, statement: &Statement, claims: &[(ChargerId, VotePhase, Claim)]) {
-        let directory = self.replica.get_directory();
-        let section = statement.list_valley_sections(directory.get_valleys(), self.valley).next();
-        if let Some(Ok(quorum_set)) = section.map(|section| section.decode_quorum_set()) {
-            declare_quorum_set(&mut self.succession, statement, &quorum_set, directory.get_plans());
-        }
-        for &(log, phase, claim) in claims {
-            insert_claim(&mut self.claims, (log, statement.signer, phase), claim);
-        }
-    }
-
-    /// A validator signs only what it has finalized, so its signature is an accept. Like its accepts in statements, it
-    /// counts only if the node knows the signer's set.
-    fn add_certificate(&mut self, certificate: &Certificate) {
-        for (log, claim) in certificate.list_claims().into_iter().flatten() {
-            for signature in certificate.list_signatures() {
-                insert_claim(&mut self.claims, (log, signature.signer, VotePhase::Accepted), claim);
-            }
-        }
-    }
-
-    fn get_length(&self, log: ChargerId, signer: ChargerId, phase: VotePhase) -> u32 {
-        self.claims.get(&(log, signer, phase)).map_or(0, |claim| claim.length)
-    }
-
-    /// Returns whether a claim of `signer` on the first `length` entries of `log` would be new, and can count for them.
-    fn lacks_claim(&self, log: ChargerId, signer: ChargerId, phase: VotePhase, length: u32) -> bool {
-        let plan = self.succession.find_plan(self.replica.get_terms(log).find_term(length - 1).0);
-        (phase == VotePhase::Accepted || plan.is_some_and(|plan| plan.federation.is_member(signer)))
-            && [phase, VotePhase::Accepted].iter().all(|&phase| self.get_length(log, signer, phase) < length)
-    }
-
-    fn find_decided_length(&self, log: ChargerId) -> u32 {
-        let get_lengths = |signer, phase| [self.get_length(log, signer, phase)];
-        self.succession.find_decided_lengths(&[self.replica.get_terms(log)], get_lengths)[0]
+        self.tallies.values().flat_map(move |(_, tally)| tally.list_claims(log))
     }
 }
 
@@ -151,17 +64,21 @@ impl Consensus {
     pub fn select_requested_decisions(
         &self,
         offer: &DecisionOffer,
+        salt: &Salt,
         replica: &Replica,
         evidence: &EvidenceStore,
     ) -> BTreeSet<ChargerId> {
         let is_requested = |&(&log, &length): &(&ChargerId, &u32)| {
-            replica.get_directory().is_abandoned(log) && self.lacks_proof(log, length, replica, evidence)
+            replica.get_directory().is_abandoned(log)
+                && self.lacks_proof(log, length, replica, evidence)
+                && (length > self.decisions.cache.get_length(log) || ignores_unconfirmed_lengths(salt))
         };
         offer.iter().filter(is_requested).map(|(&log, _)| log).collect()
     }
 
     fn lacks_proof(&self, log: ChargerId, length: u32, replica: &Replica, evidence: &EvidenceStore) -> bool {
-        length > self.decisions.cache.get_length(log) && length > self.find_settled_length(log, replica, evidence)
+        length > self.decisions.cache.get_confirmed_length(log)
+            && length > self.find_settled_length(log, replica, evidence)
     }
 
     /// Returns what a quorum of the newest plan claims to have accepted of `log`, or that plan has certified.
@@ -219,15 +136,35 @@ impl ConsensusContext<'_> {
         statements.filter(move |statement| statement.list_valley_sections(valleys, valley).next().is_some())
     }
 
-    /// Drops the proofs that are settled, and proves the final entries of abandoned logs that are not.
-    pub fn update_decision_proofs(&mut self, time: i64) {
-        let mut cache = std::mem::take(&mut self.consensus.decisions.cache);
+    /// Confirms the proofs whose entries have arrived, and drops those that are settled or no longer needed.
+    fn update_cached_proofs(&mut self, time: i64) {
+        let (mut cache, no_fork) = (std::mem::take(&mut self.consensus.decisions.cache), Fork::default());
+        for (hash, (lengths, tally)) in &self.consensus.decisions.tallies {
+            for (&log, &length) in lengths {
+                if length > cache.get_confirmed_length(log) {
+                    let fork = self.consensus.forks.get(&log).unwrap_or(&no_fork);
+                    cache.confirm_length(hash, log, tally.find_confirmed_length(log, fork, self.replica).min(length));
+                }
+            }
+        }
         cache.evict_proofs(time, |log, length| {
             length > self.consensus.find_settled_length(log, self.replica, self.evidence)
         });
-        let decisions = &mut self.consensus.decisions;
-        decisions.claims.retain(|&(log, ..), claim| claim.length > self.replica.get_log(log).get_confirmed());
+        let Consensus { committees, decisions, .. } = self.consensus;
+        decisions.tallies.retain(|hash, _| cache.has_proof(hash));
         decisions.cache = cache;
+        // A change of plans discards the declared sets.
+        for (_, tally) in decisions.tallies.values() {
+            let committee = &mut committees.list_committees_mut()[usize::from(tally.valley)];
+            for &(plan, signer) in &tally.checkpoint_signers {
+                committee.declare_checkpoint_signer(plan, signer, self.replica);
+            }
+        }
+    }
+
+    /// Proves the final entries of abandoned logs that are not settled.
+    pub fn update_decision_proofs(&mut self, time: i64) {
+        self.update_cached_proofs(time);
         for (valley, logs) in group_abandoned_logs(self.replica) {
             let lengths = logs.into_iter().map(|log| (log, self.replica.get_certified_length(log)));
             let targets =
@@ -240,18 +177,25 @@ impl ConsensusContext<'_> {
                 *old_targets == targets && time.abs_diff(*old_time) < REBUILD_INTERVAL_S
             });
             if !targets.is_empty() && !is_repeated && self.has_heard_newest_plan(valley) {
-                self.receive_decision_proof(&self.build_proof(valley, &targets), time);
+                if let Some((hash, lengths)) =
+                    self.cache_proof(valley, &targets, &self.collect_signatures(valley), time)
+                {
+                    let cache = &mut self.consensus.decisions.cache;
+                    lengths.into_iter().for_each(|(log, length)| cache.confirm_length(&hash, log, length));
+                }
                 self.consensus.decisions.attempts.insert(valley, (targets, time));
             }
         }
     }
 
-    /// Under a closed plan, nobody ratifies what the seal excludes.
+    /// Under a closed plan, nobody ratifies what the seal excludes. Without a conviction, it takes a proof to make the
+    /// office waive a cited head.
     fn find_provable_length(&self, log: ChargerId) -> u32 {
         let succession = self.consensus.find_succession(log, self.replica);
         let plan = succession.and_then(|succession| succession.find_plan(self.replica.get_confirmed_plan(log)));
         let lacks_entries = self.replica.get_certified_length(log) > self.replica.get_held_length(log);
-        match lacks_entries || plan.is_some_and(|plan| plan.is_open) {
+        let is_limited = self.replica.get_log(log).get_ballot().is_sealed() || self.evidence.is_convicted(log);
+        match lacks_entries || !is_limited || plan.is_some_and(|plan| plan.is_open) {
             true => u32::MAX,
             false => self.find_followed_ratification_limit(log),
         }
@@ -266,97 +210,89 @@ impl ConsensusContext<'_> {
             || committee.get_federation().get_own_set().is_satisfied_by(&is_heard)
     }
 
-    /// Selects the stored signatures that back the logs of `valley` up to `targets`, and no more than it needs.
-    fn build_proof(&self, valley: ValleyIndex, targets: &DecisionOffer) -> DecisionProof {
+    /// Returns the stored signatures on `valley`, with their claims on the followed branches.
+    fn collect_signatures(&self, valley: ValleyIndex) -> Signatures {
         let (replica, directory) = (&*self.replica, self.replica.get_directory());
         let own_statements = self.consensus.get_statements().list_statements();
         let own_statements = own_statements.filter(|statement| Some(statement.signer) == replica.get_voter());
-        let mut candidates = Vec::from_iter(self.list_counted_statements(valley).chain(own_statements));
-        candidates.sort_by_key(|it| (it.estimate_coded_bytes() / SIZE_CLASS_BYTES, Reverse(it.counter)));
-        let (mut tally, mut unproven) = (ProofTally::new(valley, self.consensus, replica), targets.clone());
-        let (mut statements, mut openings) = (Vec::new(), BTreeSet::new());
-        for statement in candidates {
-            if unproven.is_empty() || statements.len() == MAX_STATEMENT_COUNT {
-                break;
-            }
+        let statements = self.list_counted_statements(valley).chain(own_statements).map(|statement| {
             let find_hash = |log, length| replica.has_log(log).then(|| replica.get_hash(log, length))?;
             let mut claims = open_statement(statement, valley, replica, find_hash);
             claims.retain(|(log, _, claim)| replica.has_log(*log) && replica.holds_claim(*log, claim));
-            let is_useful = |&(log, phase, claim): &(ChargerId, VotePhase, Claim)| {
-                let is_reached = |&&target: &&u32| claim.length >= target;
-                unproven
-                    .get(&log)
-                    .filter(is_reached)
-                    .is_some_and(|&it| tally.lacks_claim(log, statement.signer, phase, it))
-            };
-            if claims.iter().any(is_useful) {
-                tally.add_statement(statement, &claims);
-                unproven.retain(|&log, target| tally.find_decided_length(log) < *target);
-                statements.push(statement);
-                openings.extend(claims.into_iter().map(|(log, _, claim)| (log, claim)));
-            }
-        }
-        let is_useful = |certificate: &&WireCertificate| {
-            let mut heads = certificate.checkpoint.heads.iter();
-            heads.any(|head| {
-                unproven.contains_key(&head.log) && head.prefix.length > tally.find_decided_length(head.log)
-            })
-        };
+            (statement.clone(), claims)
+        });
         let certificates =
             self.consensus.counted_signatures.list_certificates(&directory.get_valleys().get_valley(valley).name);
-        DecisionProof {
-            lengths: targets.clone(),
-            statements: StatementFlight::encode(statements),
-            openings: openings.into_iter().collect(),
-            certificates: certificates.iter().filter(is_useful).cloned().collect(),
-        }
+        let certificates = certificates.iter().flat_map(|it| Certificate::verify(it.clone(), directory, |_, _| None));
+        Signatures { statements: statements.collect(), certificates: certificates.collect() }
     }
 
-    /// Counts and relays `proof` for the lengths that it does prove. A phone cannot check a proof, so a false one is the
-    /// fault of the charger that gave it to the phone.
-    pub fn receive_decision_proof(&mut self, proof: &DecisionProof, time: i64) {
-        if let Err(error) = self.check_decision_proof(proof, time) {
-            tracing::debug!(%error, "ignoring a decision proof");
+    /// Caches a proof of the part of `targets` that `signatures` reach and the node lacks, without the signatures that
+    /// it does not need. A large one covers only some logs. Returns its hash and lengths.
+    fn cache_proof(
+        &mut self,
+        valley: ValleyIndex,
+        targets: &DecisionOffer,
+        signatures: &Signatures,
+        time: i64,
+    ) -> Option<(Hash, DecisionOffer)> {
+        let mut tally = ProofTally::new(valley, self.consensus);
+        let mut lengths = tally.find_reached_lengths(targets, signatures, self.replica);
+        lengths.retain(|&log, length| self.consensus.lacks_proof(log, *length, self.replica, self.evidence));
+        if lengths.is_empty() {
+            return None;
         }
+        let proof = tally.select_signatures(lengths.clone(), signatures, self.replica);
+        if lengths.len() > 1 && encode(&proof).len() > MAX_SHARED_PROOF_BYTES {
+            let first_lengths = lengths.iter().take(lengths.len() / 2).map(|(&log, &length)| (log, length));
+            return self.cache_proof(valley, &first_lengths.collect(), signatures, time);
+        }
+        let (decisions, hash) = (&mut self.consensus.decisions, proof.compute_hash());
+        // A node fetches the entries that the counted claims name, which a certified valley does without.
+        if self.replica.get_valley_target(valley) != ValleyState::Certified {
+            tally.retain_claims(&lengths);
+            decisions.tallies.insert(hash, (lengths.clone(), tally));
+            self.replica.mark_valley_dirty(valley);
+        }
+        decisions.cache.insert_proof(proof.into(), self.replica.get_directory(), time);
+        Some((hash, lengths))
     }
 
-    fn check_decision_proof(&mut self, proof: &DecisionProof, time: i64) -> Result<(), VerifyError> {
-        let directory = self.replica.get_directory();
-        let mut lengths = proof.lengths.clone();
-        lengths.retain(|&log, length| {
+    /// Counts and relays `proof` for the lengths that it does prove. Returns false if the node lacks one of its
+    /// lengths, and it proves none. A phone cannot check a proof, so a false one is the fault of the charger that gave it
+    /// to the phone.
+    pub fn receive_decision_proof(&mut self, proof: &DecisionProof, time: i64) -> bool {
+        let result = self.check_decision_proof(proof, time);
+        result.inspect_err(|error| tracing::debug!(%error, "ignoring a decision proof")).unwrap_or(false)
+    }
+
+    fn check_decision_proof(&mut self, proof: &DecisionProof, time: i64) -> Result<bool, VerifyError> {
+        let (directory, mut targets) = (self.replica.get_directory(), proof.lengths.clone());
+        targets.retain(|&log, length| {
             directory.is_abandoned(log) && self.consensus.lacks_proof(log, *length, self.replica, self.evidence)
         });
-        let Some(valley) = lengths.keys().find_map(|&log| directory.get_valleys().find_valley(log)) else {
-            return Ok(());
+        let Some(valley) = targets.keys().find_map(|&log| directory.get_valleys().find_valley(log)) else {
+            return Ok(true);
         };
+        targets.retain(|&log, _| directory.get_valleys().find_valley(log) == Some(valley));
         let encodings = proof.statements.decode(MAX_STATEMENT_COUNT)?.into_iter().map(ReceivedStatement::Bytes);
         let (statements, result) = verify_statements(directory, &Vec::from_iter(encodings));
         result?;
         let hashes = BTreeMap::from_iter(proof.openings.iter().map(|&(log, claim)| ((log, claim.length), claim.hash)));
-        let mut tally = ProofTally::new(valley, self.consensus, self.replica);
-        for statement in &statements {
+        let statements = statements.into_iter().map(|statement| {
             let find_hash = |log, length| hashes.get(&(log, length)).copied();
-            tally.add_statement(statement, &open_statement(statement, valley, self.replica, find_hash));
+            let claims = open_statement(&statement, valley, self.replica, find_hash);
+            (statement, claims)
+        });
+        let certificates = proof.certificates.iter().take(MAX_CERTIFICATE_COUNT);
+        let certificates = certificates.map(|it| Certificate::verify(it.clone(), directory, |_, _| None));
+        let signatures =
+            Signatures { statements: statements.collect(), certificates: certificates.collect::<Result<_, _>>()? };
+        if self.cache_proof(valley, &targets, &signatures, time).is_none() {
+            return Ok(false);
         }
-        for certificate in proof.certificates.iter().take(MAX_CERTIFICATE_COUNT) {
-            tally.add_certificate(&Certificate::verify(certificate.clone(), directory, |_, _| None)?);
-        }
-        lengths.retain(|&log, _| directory.get_valleys().find_valley(log) == Some(valley));
-        lengths.iter_mut().for_each(|(&log, length)| *length = tally.find_decided_length(log).min(*length));
-        lengths.retain(|&log, length| self.consensus.lacks_proof(log, *length, self.replica, self.evidence));
-        if lengths.is_empty() {
-            return Ok(());
-        }
-        let committee = &self.consensus.list_committees()[usize::from(valley)];
-        let mut claims = tally.claims;
-        // A node fetches the entries that these claims name, which a certified valley does without.
-        let is_counted = self.replica.get_valley_target(valley) != ValleyState::Certified;
-        claims.retain(|&(log, signer, _), _| is_counted && lengths.contains_key(&log) && committee.is_member(signer));
-        claims.into_iter().for_each(|(key, claim)| insert_claim(&mut self.consensus.decisions.claims, key, claim));
-        let proof = Arc::new(DecisionProof { lengths, ..proof.clone() });
-        self.consensus.decisions.cache.insert_proof(proof, directory, time);
-        statements.iter().for_each(|statement| self.insert_verified_statement(statement, time));
-        self.replica.mark_valley_dirty(valley);
-        Ok(())
+        signatures.statements.iter().for_each(|(statement, _)| self.insert_verified_statement(statement, time));
+        self.update_cached_proofs(time);
+        Ok(true)
     }
 }

@@ -69,7 +69,7 @@ impl ConsensusContext<'_> {
     ) -> bool {
         let (log, valley) = (self.replica.get_log(id), self.replica.get_directory().get_valleys().find_valley(id));
         let old_length = log.get_ballot().get_length(phase);
-        let extends_claim = match self.replica.get_voter().and_then(|voter| backed.get(&(voter, phase))) {
+        let extends_claim = match self.replica.get_voter().and_then(|voter| backed.get(&(voter, phase))?.first()) {
             Some(old_branch) => old_branch.count_common_entries(branch) == old_length,
             None => log.can_claim(phase) && old_length <= branch.common_length,
         };
@@ -80,7 +80,8 @@ impl ConsensusContext<'_> {
         {
             return false;
         }
-        let (mut length, floor) = (self.tally_branch(id, phase, branch, backed), old_length.max(branch.common_length));
+        let (mut length, floor) =
+            (self.tally_branch(id, phase, fork, branch, backed), old_length.max(branch.common_length));
         if length > floor && phase == VotePhase::Ratified {
             length = length.min(self.find_ratification_limit(id, fork, branch));
         }

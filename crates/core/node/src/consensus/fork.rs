@@ -39,8 +39,8 @@ pub(super) struct Fork {
     pub own_common_lengths: [u32; VotePhase::COUNT],
 }
 
-/// The branch of each claim that is off the followed one, by member and phase.
-pub(super) type BackedBranches<'a> = BTreeMap<(ChargerId, VotePhase), &'a Branch>;
+/// The branches of the claims that are off the followed one, by member and phase. Decision proofs can add several.
+pub(super) type BackedBranches<'a> = BTreeMap<(ChargerId, VotePhase), Vec<&'a Branch>>;
 
 /// A prefix of a log: the followed branch up to `common_length`, then `segments` up to `length`.
 #[derive(Clone)]
@@ -144,7 +144,7 @@ impl ConsensusContext<'_> {
     fn resolve_fork(&mut self, id: ChargerId, fork: &mut Fork, claims: Vec<ForeignClaim>) {
         let floor = self.replica.get_log(id).get_floor();
         let (mut used_heads, mut traces) = (HashSet::new(), BTreeMap::new());
-        let proven_claims = Vec::from_iter(self.consensus.decisions.list_claims(id));
+        let proven_claims = BTreeSet::from_iter(self.consensus.decisions.list_claims(id));
         let mut required_heads = self.list_required_heads(id);
         required_heads.extend(proven_claims.iter().map(|&(_, claim)| claim));
         let witnessed_claims = fork.witnesses.values().map(|witness| witness.0);
@@ -155,10 +155,10 @@ impl ConsensusContext<'_> {
         let own_branches = self.trace_detached_claims(id, fork, &mut used_heads);
         fork.segments.retain(|segment| used_heads.contains(&segment.get_head().value.hash));
         fork.requested.clear();
-        let mut backed_branches = BTreeMap::new();
+        let mut backed_branches = BackedBranches::new();
         for ForeignClaim { statement, phase, claim } in &claims {
             match &traces[claim] {
-                Trace::Complete(branch) => _ = backed_branches.insert((statement.signer, *phase), branch),
+                Trace::Complete(branch) => _ = backed_branches.insert((statement.signer, *phase), vec![branch]),
                 &Trace::Incomplete(claim) => {
                     _ = fork.requested.insert((std::cmp::Reverse(*phase), RequestedHead { log: id, claim, floor }))
                 }
@@ -172,26 +172,18 @@ impl ConsensusContext<'_> {
             }
         }
         self.find_double_votes(id, fork, &claims, &traces);
-        for (&(member, phase), branch) in &backed_branches {
-            self.consensus.committees.raise_backing(member, phase, id, branch.common_length, self.replica);
-        }
-        for ((member, phase), claim) in proven_claims {
+        for (key, claim) in proven_claims {
             if let Trace::Complete(branch) = &traces[&claim] {
-                let limit = self.find_proof_limit(id, fork, branch);
-                self.consensus.committees.raise_backing(
-                    member,
-                    phase,
-                    id,
-                    branch.common_length.min(limit),
-                    self.replica,
-                );
-                if branch.length <= limit {
-                    backed_branches.entry((member, phase)).or_insert(branch);
-                }
+                backed_branches.entry(key).or_default().push(branch);
             }
         }
+        for (&(member, phase), branches) in &backed_branches {
+            let length = branches.iter().map(|branch| branch.common_length).fold(0, u32::max);
+            self.consensus.committees.raise_backing(member, phase, id, length, self.replica);
+        }
         if let Some(voter) = self.replica.get_voter() {
-            backed_branches.extend(own_branches.iter().map(|(phase, branch)| ((voter, *phase), branch)));
+            backed_branches.retain(|&(member, _), _| member != voter);
+            backed_branches.extend(own_branches.iter().map(|(phase, branch)| ((voter, *phase), vec![branch])));
         }
         for trace in traces.values() {
             if let Trace::Complete(branch) = trace
@@ -231,7 +223,7 @@ impl ConsensusContext<'_> {
             return hash.is_some_and(|hash| self.identity.compute_fingerprint(hash) == expected)
                 && self.switch_branch(id, fork, branch, None);
         }
-        let length = self.tally_branch(id, VotePhase::Accepted, branch, backed).min(booking_limit);
+        let length = self.tally_branch(id, VotePhase::Accepted, fork, branch, backed).min(booking_limit);
         (log.get_ballot().can_switch_branch(common_length, length)
             && self.switch_branch(id, fork, branch, Some(length)))
             || [VotePhase::Voted, VotePhase::Ratified]
@@ -264,6 +256,7 @@ impl ConsensusContext<'_> {
         &self,
         id: ChargerId,
         phase: VotePhase,
+        fork: &Fork,
         branch: &Branch,
         backed: &BackedBranches,
     ) -> u32 {
@@ -274,16 +267,21 @@ impl ConsensusContext<'_> {
                 true => log.get_length(phase),
                 false => committee.get_backed_length(member, phase, id, valleys),
             };
-            let foreign = backed.get(&(member, phase)).map_or(0, |other| other.count_common_entries(branch));
-            [followed.min(branch.common_length).max(foreign)]
+            let others = backed.get(&(member, phase)).into_iter().flatten();
+            [others.map(|other| other.count_common_entries(branch)).fold(followed.min(branch.common_length), u32::max)]
         };
         let terms = [self.get_common_terms(id, branch)];
         let [length] =
             committee.get_succession().find_justified_lengths(phase, &terms, &[log.get_confirmed()], get_length);
-        // A node that checks nothing accepts only what is final without its accept.
-        match log.get_accounts() {
-            Some(_) => length,
-            None => length.min(committee.get_succession().find_confirmed_lengths(&terms, get_length)[0]),
+        // Beyond `limit`, the node accepts only what is final without its accept.
+        let limit = match phase {
+            _ if log.get_accounts().is_none() => 0,
+            VotePhase::Accepted => self.find_accept_limit(id, fork, branch),
+            _ => u32::MAX,
+        };
+        match length <= limit {
+            true => length,
+            false => length.min(committee.get_succession().find_confirmed_lengths(&terms, get_length)[0].max(limit)),
         }
     }
 

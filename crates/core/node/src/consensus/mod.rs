@@ -18,6 +18,7 @@ mod member;
 mod members;
 mod plan_status;
 mod precheck;
+mod proof_tally;
 mod seals;
 mod stall;
 mod statements;

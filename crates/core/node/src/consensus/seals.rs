@@ -1,17 +1,18 @@
-//! What a node may ratify of a log under a closed plan, and what the office may finalize of an abandoned log.
+//! What a node may ratify of a log under a closed plan, and what it may finalize of an abandoned log.
 //!
 //! Ratification goes on after a stop, because the old validators may have made an entry final somewhere. If they are
 //! compromised later, they could use that to spend credit which the office has replaced. So the office first *seals*
 //! the log with every head that they can have decided, and waits until the ratifiers have committed to that seal.
 //!
 //! The credit of an abandoned log is reissued before its seal arrives. So until then, the head that its successor cites
-//! takes the role of the seal. Byzantine validators, or ones that lose their data, can still decide another branch. So
-//! the office signs the seal before it reissues anything, and finalizes nothing beyond it, whatever the validators claim.
+//! takes the role of the seal, unless the office waives it. It limits accepts too. Validators that lose their data can
+//! still decide another branch. So the office signs the seal before it reissues anything, and no node that holds the
+//! seal and its entries finalizes anything beyond it, whatever the validators claim.
 
 use std::collections::HashSet;
 
 use cowbridge_fba::PlanId;
-use cowbridge_protocol::{ChargerId, Claim};
+use cowbridge_protocol::{ChargerId, Claim, VotePhase};
 
 use super::ConsensusContext;
 use super::fork::{Branch, Fork, Trace, trace_claim};
@@ -38,20 +39,40 @@ impl ConsensusContext<'_> {
         self.count_covered_entries(id, fork, branch, directory.get_plans().find_seal(id).unwrap_or_default())
     }
 
-    /// Returns how much of `branch` the claims of a decision proof may back. They are older than the seal, or than the
-    /// head that the successor cites, and the credit beyond those may have been reissued.
-    pub(super) fn find_proof_limit(&self, id: ChargerId, fork: &Fork, branch: &Branch) -> u32 {
+    /// Returns whether log `id` has a successor, and its next entry is under a closed plan.
+    fn has_accept_limit(&self, id: ChargerId) -> bool {
         let directory = self.replica.get_directory();
-        if let Some(heads @ [_, ..]) = directory.get_plans().find_seal(id) {
-            return self.count_covered_entries(id, fork, branch, heads);
-        }
-        self.find_successor_head(id).map_or(u32::MAX, |head| self.count_covered_entries(id, fork, branch, &[head]))
+        directory.find_successor_log(id).and_then(|_| directory.get_charger(id)).is_some_and(|info| {
+            self.replica.get_confirmed_plan(id) < directory.get_plans().find_first_open_plan(&info.valley)
+        })
     }
 
-    /// Returns the head of log `id` that its successor log cites.
+    pub(super) fn find_followed_accept_limit(&self, id: ChargerId) -> u32 {
+        if !self.has_accept_limit(id) {
+            return u32::MAX;
+        }
+        let branch = Branch::from_followed_prefix(self.replica.get_held_length(id));
+        self.find_accept_limit(id, self.consensus.forks.get(&id).unwrap_or(&Fork::default()), &branch)
+    }
+
+    /// Returns how much of `branch` the node may ratify, or has ratified. Beyond that, it accepts only what is final
+    /// without its accept: a blocking set may consist of Byzantine members and of honest ones that accepted under the
+    /// closed plan, while the credit of those entries is reissued.
+    pub(super) fn find_accept_limit(&self, id: ChargerId, fork: &Fork, branch: &Branch) -> u32 {
+        if !self.has_accept_limit(id) {
+            return u32::MAX;
+        }
+        let followed_length = self.replica.get_log(id).get_length(VotePhase::Ratified).min(branch.common_length);
+        let detached_claim = fork.own_claims[VotePhase::Ratified as usize];
+        let detached_length = self.count_covered_entries(id, fork, branch, detached_claim.as_slice());
+        self.find_ratification_limit(id, fork, branch).max(followed_length).max(detached_length)
+    }
+
+    /// Returns the head of log `id` that its successor log cites, unless the office has waived it.
     fn find_successor_head(&self, id: ChargerId) -> Option<Claim> {
-        let successor = self.replica.get_directory().find_successor_log(id).filter(|&log| self.replica.has_log(log))?;
-        self.replica.find_cited_head(successor)
+        let directory = self.replica.get_directory();
+        let successor = directory.find_successor_log(id).filter(|&log| self.replica.has_log(log))?;
+        self.replica.find_cited_head(successor).filter(|_| !directory.is_terminal_head_waived(id))
     }
 
     /// Finalizes at the office what it can check of `claim`, which a certificate under `plan` names. Returns whether the
@@ -79,9 +100,13 @@ impl ConsensusContext<'_> {
         is_office.then(|| self.replica.get_directory().get_plans().find_seal(id)).flatten().unwrap_or_default()
     }
 
-    /// Returns the sealed heads of log `id`, if it is abandoned and this node is the office.
+    /// Returns the sealed heads of log `id`, if it is abandoned. A charger gets them only if the log has a successor.
     fn list_binding_heads(&self, id: ChargerId) -> &[Claim] {
-        if self.replica.get_directory().is_abandoned(id) { self.list_office_heads(id) } else { &[] }
+        match self.replica.get_own_log() {
+            Some(_) => self.replica.list_terminal_heads(id),
+            None if self.replica.get_directory().is_abandoned(id) => self.list_office_heads(id),
+            None => &[],
+        }
     }
 
     pub(super) fn find_followed_booking_limit(&self, id: ChargerId) -> u32 {
@@ -93,10 +118,13 @@ impl ConsensusContext<'_> {
     }
 
     /// Returns how much of `branch` the node may accept or finalize, by votes or by a certificate. The office states no
-    /// claims, so no other node waits for what it withholds.
+    /// claims, so no other node waits for what it withholds. A charger has this limit once it can trace the heads.
     pub(super) fn find_booking_limit(&self, id: ChargerId, fork: &Fork, branch: &Branch) -> u32 {
+        let is_missing =
+            |&head| matches!(trace_claim(self.replica, id, fork, head, &mut HashSet::new()), Trace::Incomplete(_));
         match self.list_binding_heads(id) {
             [] => u32::MAX,
+            heads if self.replica.get_own_log().is_some() && heads.iter().any(is_missing) => u32::MAX,
             heads => self.count_covered_entries(id, fork, branch, heads),
         }
     }

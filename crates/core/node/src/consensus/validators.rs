@@ -112,6 +112,12 @@ impl Validators {
         declare_quorum_set(&mut self.succession, statement, declared_set, plans)
     }
 
+    /// Under an open plan, a node awaits the signer's statement instead. Returns whether that is a change.
+    pub(super) fn declare_checkpoint_signer(&mut self, plan: PlanId, signer: ChargerId) -> bool {
+        self.succession.find_plan(plan).is_some_and(|it| !it.is_open)
+            && self.succession.declare_checkpoint_signer(plan, signer)
+    }
+
     /// Returns whether that is a change.
     pub(super) fn follow_oversized_sets(&mut self, follows_them: bool) -> bool {
         self.succession

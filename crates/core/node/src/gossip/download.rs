@@ -89,8 +89,7 @@ impl GossipView<'_> {
             sender.send_public_records(self.replica.get_directory(), &mut applied, budget_bytes);
             records.known.extend(applied.iter().flat_map(|run| old_applied.gaps(run)));
         }
-        let is_needed = |log, length| Some(&length) > phone.decision_offer.get(&log);
-        self.consensus.get_decision_cache().send_proofs(&mut sender, salt, is_needed);
+        self.consensus.get_decision_cache().send_unoffered_proofs(&mut sender, salt, &phone.decision_offer);
         let shares = [policy.latest_records, policy.requested_records];
         self.send_records(&mut sender, phone, &mut records, salt, shares, policy.prefers_local_records);
         let floor_bytes = sender.count_remaining_bytes() - sender.allot_bytes(policy.branches);

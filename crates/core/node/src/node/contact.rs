@@ -1,6 +1,6 @@
 //! The answering end of a contact.
 
-use cowbridge_protocol::{Accusation, ChargerId, Evidence, StatementBatch};
+use cowbridge_protocol::{Accusation, ChargerId, Evidence, Hash, StatementBatch};
 use cowbridge_sync::policy::LIMITS;
 use cowbridge_sync::{
     CheckpointPosition, ContactError, DecisionOffer, DigestReport, Greeting, Hello, KeyPosition, Link, LinkBinding,
@@ -58,6 +58,7 @@ pub struct Contact {
     phone_snapshots: Vec<SnapshotRequest>,
     phone_decisions: DecisionOffer,
     decision_proof_count: usize,
+    rejected_decisions: Vec<Hash>,
     requested_records: RequestedRecords,
     has_missing_data_report: bool,
     unverified_statements: StatementBatch,
@@ -89,6 +90,7 @@ impl Contact {
             phone_snapshots: Vec::new(),
             phone_decisions: DecisionOffer::new(),
             decision_proof_count: 0,
+            rejected_decisions: Vec::new(),
             requested_records: RequestedRecords::default(),
             has_missing_data_report: false,
             unverified_statements: StatementBatch::default(),
@@ -164,6 +166,9 @@ impl Contact {
                 let new_evidence = node.get_evidence().iter().filter(|(id, _)| !self.known_convictions.contains(id));
                 self.missing_evidence.extend(new_evidence.map(|(&id, evidence)| (id, evidence.clone())));
                 // Room for `End`.
+                if !self.rejected_decisions.is_empty() {
+                    self.link.try_send(&Message::DecisionRejection(std::mem::take(&mut self.rejected_decisions)), 4);
+                }
                 let sender = Sender::new(&mut self.link, 4);
                 node.gossip.own_cursor = node.get_gossip_view().send_download(
                     sender,
@@ -282,8 +287,12 @@ impl Contact {
                     let reserved_bytes = self.link.count_remaining_bytes() / 16 * 15;
                     self.link.try_send(&Message::MissingDataReport(missing_data), reserved_bytes);
                 }
-                let logs =
-                    node.consensus.select_requested_decisions(&self.phone_decisions, &node.replica, &node.evidence);
+                let logs = node.consensus.select_requested_decisions(
+                    &self.phone_decisions,
+                    &self.salt,
+                    &node.replica,
+                    &node.evidence,
+                );
                 if !logs.is_empty() {
                     self.link.try_send(&Message::DecisionRequest(logs), self.link.count_remaining_bytes() / 16 * 15);
                 }
@@ -346,7 +355,9 @@ impl Contact {
                 if self.decision_proof_count < MAX_DECISION_PROOF_COUNT =>
             {
                 self.decision_proof_count += 1;
-                node.begin_consensus().receive_decision_proof(&proof, time);
+                if !node.begin_consensus().receive_decision_proof(&proof, time) {
+                    self.rejected_decisions.push(proof.compute_hash());
+                }
             }
             (Phase::Upload(_), Message::TransferUpdate(update)) => node.receive_transfer_update(&update)?,
             (Phase::Upload(_), Message::SnapshotRequests(requests)) if self.phone_snapshots.is_empty() => {

@@ -119,6 +119,20 @@ impl Replica {
         entry.is_some_and(|entry| entry.operations.contains(&Operation::EndLog))
     }
 
+    /// Returns the sealed heads of `log`, if it has a successor. The credit beyond them may have been reissued.
+    pub(crate) fn list_terminal_heads(&self, log: ChargerId) -> &[Claim] {
+        let directory = self.get_directory();
+        directory.find_successor_log(log).and_then(|_| directory.get_plans().find_seal(log)).unwrap_or_default()
+    }
+
+    /// Returns whether the followed branch holds all of [`Self::list_terminal_heads`], and `claim` is a prefix of none.
+    pub(crate) fn is_beyond_seal(&self, log: ChargerId, claim: &Claim) -> bool {
+        let heads = self.list_terminal_heads(log);
+        !heads.is_empty()
+            && heads.iter().all(|head| self.holds_claim(log, head))
+            && !(self.holds_claim(log, claim) && heads.iter().any(|head| head.length >= claim.length))
+    }
+
     /// Returns the head of the abandoned log that the first entry of its successor `log` cites.
     pub fn find_cited_head(&self, log: ChargerId) -> Option<Claim> {
         self.read_entry(log, 0)?.operations.into_iter().find_map(|operation| match operation {

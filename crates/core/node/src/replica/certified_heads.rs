@@ -79,10 +79,12 @@ impl Replica {
         self.certified_heads.logs.insert(id, certified);
     }
 
-    /// Notes that `claim` is final, unless a longer prefix of log `id` is known to be. Returns whether that is news.
+    /// Notes that `claim` is final, unless a longer prefix of log `id` is known to be, or the seal excludes it.
+    /// Returns whether that is news.
     pub(crate) fn certify_claim(&mut self, id: ChargerId, claim: Claim, identity: &Identity) -> bool {
         let old_length = self.certified_heads.logs.get(&id).map_or(0, |certified| certified.last.0);
-        if claim.length <= self.logs[id].get_confirmed() || claim.length < old_length {
+        if claim.length <= self.logs[id].get_confirmed() || claim.length < old_length || self.is_beyond_seal(id, &claim)
+        {
             return false;
         }
         let head = (claim.length, identity.compute_fingerprint(&claim.hash));

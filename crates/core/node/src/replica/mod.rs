@@ -363,7 +363,11 @@ impl Replica {
                 self.mark_dirty(abandonment.log);
             }
             Some(PublicRecord::ChangeLedgerKey(change)) => self.keyring.derive_key(change.id),
-            Some(PublicRecord::RetireCharger { charger }) if self.has_log(charger) => self.mark_dirty(charger),
+            Some(PublicRecord::RetireCharger { charger: log } | PublicRecord::WaiveTerminalHead { log })
+                if self.has_log(log) =>
+            {
+                self.mark_dirty(log)
+            }
             _ => {}
         }
     }

@@ -50,15 +50,17 @@ impl<'a> LostSets<'a> {
         let Some(plan) = node.find_succession(log).and_then(|it| it.find_plan(replica.get_final_plan(log))) else {
             return false;
         };
+        let (set, get_standing) = (plan.federation.get_own_set(), |id| self.statuses.get_status(id).standing);
+        let has_destroyed_member = || set.collect_nodes().into_iter().any(|id| get_standing(id).is_destroyed);
         if node.is_active(log) {
-            let (set, get_standing) = (plan.federation.get_own_set(), |id| self.statuses.get_status(id).standing);
-            let has_destroyed_member = || set.collect_nodes().into_iter().any(|id| get_standing(id).is_destroyed);
             return self.is_lost(plan.plan, set)
                 && (get_standing(log).service != Service::Active || has_destroyed_member());
         }
         let has_pending_entries =
             replica.get_held_length(log) > replica.get_final_length(log) && node.find_conviction(log).is_none();
-        self.needs.list_unreplaceable_logs().contains(&log)
+        // Entries that the office lacks may be final at a charger, which proves them only for an abandoned log.
+        plan.is_open && self.is_lost(plan.plan, set) && has_destroyed_member()
+            || self.needs.list_unreplaceable_logs().contains(&log)
             || self.is_lost(plan.plan, &plan.federation.build_stop_set())
                 && (self.needs.has_waiting_credit(log) || has_pending_entries)
     }

@@ -211,7 +211,8 @@ impl Run {
             Summary::decode(*answer, Some(&reference)).expect("an honest phone's summary decodes");
         }
         let mut messages = generate_list(input, 10, |input| self.adversary.generate_updates(input))?.concat();
-        messages.extend([Message::DecisionProof(proof.into()), Message::End]);
+        let rejection = Message::DecisionRejection(vec![proof.compute_hash()]);
+        messages.extend([Message::DecisionProof(proof.into()), rejection, Message::End]);
         _ = charger.exchange(&mut self.phone, &messages);
         Ok(())
     }

@@ -1,11 +1,12 @@
 //! Entries that lost validators have made final at one charger only.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use cowbridge_harness::{Cooperative, ScriptedPhone};
+use cowbridge_fba::QuorumSet;
+use cowbridge_harness::{Branch, Cooperative, Founding, ScriptedCharger, ScriptedPhone, UniformDraft};
 use cowbridge_node::Node;
-use cowbridge_office::Replacements;
-use cowbridge_protocol::{ChargerId, Claim, DriverId, Scope};
+use cowbridge_office::{ChargerLifecycle, LogAbandoner, Replacements};
+use cowbridge_protocol::{ChargerId, Claim, DriverId, Operation, Scope, Statement};
 use cowbridge_storage::{Disk, MemoryDisk};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, DecisionProof, Message, StatementFlight, Summary};
 
@@ -153,15 +154,69 @@ fn certificate_of_lost_validators_is_ratified() {
     assert_final_everywhere(&cooperative, &SURVIVORS, origin, claim);
 }
 
+/// No survivor has a statement of the signers, and so none knows their sets.
+#[test]
+fn certificate_is_ratified_without_the_statements_of_its_signers() {
+    let (mut cooperative, origin, survivors) = (certificates::create_cooperative(), ChargerId(0), [9, 10, 11, 12]);
+    survivors.into_iter().for_each(|charger| _ = cooperative.buy_energy(DriverId(1), ChargerId(charger), 100).unwrap());
+    run_days(&mut cooperative, 1, &survivors);
+    let (mut branch, time) = (Branch::new(&FOUNDING, origin), cooperative.time);
+    branch.append_filler(3, 0);
+    let node = get_node(&mut cooperative, DISTANT);
+    node.receive_segments(&branch.encode()).unwrap();
+    node.receive_certificate(certify_claims(&[(origin, branch.get_claim(3))]), time).unwrap();
+    node.commit(time).unwrap();
+    destroy_valley(&mut cooperative);
+    abandon_logs(&mut cooperative, list_chargers(0..9));
+    run_days(&mut cooperative, 3, &survivors);
+    assert_final_everywhere(&cooperative, &survivors, origin, branch.get_claim(3));
+}
+
+/// The origin then writes more entries than its guard holds, and loses them. Its successor cites their head.
+#[test]
+fn decision_spreads_although_the_cited_head_is_lost() {
+    let (mut cooperative, origin) = (create_running_cooperative(), ChargerId(8));
+    let claim = finalize_on_echoes(&mut cooperative, origin);
+    for index in 0..2_000 {
+        let (time, node) = (cooperative.time, get_node(&mut cooperative, origin));
+        node.append_entry(vec![Operation::OpenAccount { driver: DriverId(100 + index) }], &[], time).unwrap();
+        node.persist_own_log().unwrap();
+    }
+    cooperative.machines[origin].replace_data_disk(MemoryDisk::new());
+    abandon_valley(&mut cooperative);
+    let successor = cooperative.office.get_node().get_replica().get_directory().find_current_log(origin);
+    abandon_logs(&mut cooperative, [successor]);
+    run_days(&mut cooperative, 2, &SURVIVORS[..6]);
+    run_days(&mut cooperative, 3, &SURVIVORS);
+    assert_final_everywhere(&cooperative, &SURVIVORS, origin, claim);
+}
+
+fn destroy_valley(cooperative: &mut Cooperative) {
+    Replacements::new(&mut cooperative.office).set_retiring_chargers(list_chargers(0..9));
+    Replacements::new(&mut cooperative.office).set_destroyed_chargers(list_chargers(0..9));
+}
+
+/// No member has credit at the origin, and the office holds none of its pending entries.
+#[test]
+fn retired_log_without_credit_is_blocked_if_its_validators_are_destroyed() {
+    static FOUNDING: LazyLock<Founding> =
+        LazyLock::new(|| Founding::without_members(ChargerId::range(0..8).map(Founding::describe_charger).collect()));
+    let (mut cooperative, origin) = (Cooperative::new(&FOUNDING), ChargerId(7));
+    ChargerLifecycle::new(&mut cooperative.office).retire_charger(origin, 0).unwrap();
+    for (destroyed_count, is_blocked) in [(0, false), (1, false), (2, true)] {
+        Replacements::new(&mut cooperative.office).set_destroyed_chargers(list_chargers(0..destroyed_count));
+        let logs = LogAbandoner::new(&mut cooperative.office).list_blocked_logs(0).unwrap();
+        assert_eq!(logs.contains(&origin), is_blocked, "destroyed_count={destroyed_count}");
+    }
+}
+
 /// All of valley 0 is lost, and every entry that the distant charger holds of it is final there.
 #[test]
 fn decision_spreads_from_a_valley_without_pending_entries() {
     let (mut cooperative, origin, survivors) = (create_running_cooperative(), ChargerId(0), [9, 10, 11, 12]);
     let claim = finalize_on_echoes(&mut cooperative, origin);
-    let lost_chargers = list_chargers(0..9);
-    Replacements::new(&mut cooperative.office).set_retiring_chargers(lost_chargers.clone());
-    Replacements::new(&mut cooperative.office).set_destroyed_chargers(lost_chargers.clone());
-    abandon_logs(&mut cooperative, lost_chargers);
+    destroy_valley(&mut cooperative);
+    abandon_logs(&mut cooperative, list_chargers(0..9));
     cooperative.machines[DISTANT].restart(0);
     run_days(&mut cooperative, 3, &survivors);
     assert_final_everywhere(&cooperative, &survivors, origin, claim);
@@ -192,9 +247,7 @@ fn charger_relays_only_what_a_proof_shows_and_only_until_it_is_settled() {
     let [proof] = &exchange_proofs(&mut cooperative, DISTANT, &[])[..] else { panic!("expected one proof") };
     assert_eq!(proof.lengths, [(origin, claim.length)].into());
 
-    let statements = proof.statements.decode(usize::MAX).unwrap();
-    let verify = |bytes: &Vec<u8>| cowbridge_protocol::Statement::verify(FOUNDING.get_directory(), bytes).unwrap();
-    let statements = Vec::from_iter(statements.iter().map(verify));
+    let statements = list_statements(proof);
     let other_statements = statements.iter().filter(|statement| statement.signer != origin);
     let short_proof = DecisionProof { statements: StatementFlight::encode(other_statements), ..proof.clone() };
     let mut forged_proof = proof.clone();
@@ -207,6 +260,97 @@ fn charger_relays_only_what_a_proof_shows_and_only_until_it_is_settled() {
     for survivor in SURVIVORS.map(ChargerId) {
         assert_eq!(exchange_proofs(&mut cooperative, survivor, std::slice::from_ref(proof)), []);
     }
+}
+
+const ORIGIN: ChargerId = ChargerId(0);
+const RELAY: ChargerId = ChargerId(11);
+
+/// Returns the proof that only the distant charger has, and the head that it proves.
+fn create_cooperative_with_proof() -> (Cooperative, DecisionProof, Claim) {
+    let mut cooperative = create_running_cooperative();
+    let claim = finalize_on_echoes(&mut cooperative, ORIGIN);
+    abandon_valley(&mut cooperative);
+    cooperative.run_relay_contact(DISTANT);
+    let proof = exchange_proofs(&mut cooperative, DISTANT, &[]).remove(0);
+    (cooperative, proof, claim)
+}
+
+fn list_statements(proof: &DecisionProof) -> Vec<Arc<Statement>> {
+    let encodings = proof.statements.decode(usize::MAX).unwrap();
+    encodings.iter().map(|bytes| Statement::verify(FOUNDING.get_directory(), bytes).unwrap()).collect()
+}
+
+fn sign_echo(signer: ChargerId, counter: u32, claim: Claim) -> Arc<Statement> {
+    let (quorum_set, claims) = (&QuorumSet::new_flat(6, ChargerId::range(0..9)), &[[Some(claim)]]);
+    FOUNDING.sign_statement(&UniformDraft { signer, counter, quorum_set, claims, explicit_logs: &[(ORIGIN, true)] })
+}
+
+/// One of the seven echoes is on a branch that does not exist.
+#[test]
+fn proof_on_mixed_branches_does_not_suppress_the_true_one() {
+    let (mut cooperative, proof, claim) = create_cooperative_with_proof();
+    let mut statements = list_statements(&proof);
+    statements.retain(|statement| statement.signer != ORIGIN);
+    statements.push(sign_echo(ORIGIN, 1 << 20, Claim { hash: [7; 32], ..claim }));
+    let mixed_proof = DecisionProof { statements: StatementFlight::encode(&statements), ..proof };
+    for survivor in SURVIVORS[..6].iter().copied().map(ChargerId) {
+        assert_eq!(exchange_proofs(&mut cooperative, survivor, std::slice::from_ref(&mixed_proof)).len(), 1);
+    }
+    cooperative.replace_courier();
+    cooperative.run_relay_contact(RELAY);
+    run_days(&mut cooperative, 5, &SURVIVORS);
+    assert_final_everywhere(&cooperative, &SURVIVORS, ORIGIN, claim);
+}
+
+#[test]
+fn charger_relays_a_proof_without_its_padding() {
+    let (mut cooperative, proof, claim) = create_cooperative_with_proof();
+    let padding = (0..300).map(|index| sign_echo(ChargerId(9), index + 1, claim));
+    let statements = Vec::from_iter(padding.chain(list_statements(&proof)));
+    let mut padded_proof = DecisionProof { statements: StatementFlight::encode(&statements), ..proof.clone() };
+    padded_proof.openings.extend((100..3_000).map(|length| (ORIGIN, Claim { length, ..claim })));
+    assert_eq!(exchange_proofs(&mut cooperative, RELAY, &[padded_proof]), [proof]);
+}
+
+/// Charger 9 gives `proofs` to the courier. Returns the length of the origin that the courier has offered before.
+fn give_proofs_to_courier(cooperative: &mut Cooperative, proofs: &[DecisionProof]) -> Option<u32> {
+    let (plug_in, courier) = (cooperative.plan_plug_in(0), &mut cooperative.courier);
+    let (mut charger, answers) = ScriptedCharger::connect(&FOUNDING, ChargerId(9), courier, plug_in).unwrap();
+    charger.skip_ledger(courier);
+    let download = proofs.iter().map(|proof| Message::DecisionProof(proof.clone().into())).chain([Message::End]);
+    charger.exchange(courier, &Vec::from_iter(download)).unwrap();
+    answers.into_iter().find_map(|message| match message {
+        Message::DecisionOffer(offer) => offer.get(&ORIGIN).copied(),
+        _ => None,
+    })
+}
+
+#[test]
+fn proof_above_a_quarter_of_the_window_travels() {
+    let (mut cooperative, proof, claim) = create_cooperative_with_proof();
+    let mut large_proof = proof.clone();
+    large_proof.openings.extend((100..3_000).map(|length| (ORIGIN, Claim { length, ..claim })));
+    cooperative.replace_courier();
+    cooperative.run_relay_contact(RELAY);
+    give_proofs_to_courier(&mut cooperative, &[large_proof]);
+    cooperative.window_bytes = 250_000;
+    (0..20).for_each(|_| assert!(cooperative.run_relay_contact(RELAY).outcome.is_synced));
+    assert_eq!(exchange_proofs(&mut cooperative, RELAY, &[]), [proof]);
+}
+
+/// The false proof has the greatest length, and no signature.
+#[test]
+fn phone_drops_a_false_proof_and_carries_the_true_one_beside_it() {
+    let (mut cooperative, proof, claim) = create_cooperative_with_proof();
+    let false_proof = DecisionProof { lengths: [(ORIGIN, u32::MAX)].into(), ..DecisionProof::default() };
+    cooperative.replace_courier();
+    cooperative.run_relay_contact(RELAY);
+    give_proofs_to_courier(&mut cooperative, &[false_proof]);
+    cooperative.run_relay_contact(DISTANT);
+    assert_eq!(give_proofs_to_courier(&mut cooperative, &[]), Some(u32::MAX));
+    (0..2).for_each(|_| _ = cooperative.run_relay_contact(RELAY));
+    assert_eq!(exchange_proofs(&mut cooperative, RELAY, &[]), [proof]);
+    assert_eq!(give_proofs_to_courier(&mut cooperative, &[]), Some(claim.length));
 }
 
 #[test]

@@ -93,13 +93,18 @@ fn office_books_no_reissued_credit_if_validators_lose_their_data() {
     assert_cap_holds(&mut cooperative);
 }
 
-/// The new validators are 3 to 6. Charger 5 has accepted the other branch, and the seller claims to have done so too.
-#[test]
-fn office_books_no_reissued_credit_if_a_blocking_set_claims_the_other_branch() {
+/// The new validators are 3 to 6. Charger 5 has accepted the other branch. The office has reissued the credit, and its
+/// seal has reached nobody.
+fn reissue_credit_without_the_witness() -> Cooperative {
     let mut cooperative = sell_on_other_branch(&[5]);
     abandon_cut_off_quorum(&mut cooperative);
     run_days(&mut cooperative, 1, &[3, 4, 6, 7]);
     assert_eq!(get_reissued_wh(&cooperative, SELLER), i64::from(OPENING_WH));
+    cooperative
+}
+
+/// The seller tells `recipients` that it has accepted the other branch, as charger 5 has.
+fn claim_other_branch(cooperative: &mut Cooperative, recipients: &[u32]) {
     let (quorum_set, mut claims) = (&QuorumSet::new_flat(3, ChargerId::range(3..7)), [[None; 2]; 8]);
     claims[SELLER] = [None, cooperative.machines[5].get_node().get_replica().get_final_claim(SELLER)];
     let draft = UniformDraft {
@@ -110,12 +115,57 @@ fn office_books_no_reissued_credit_if_a_blocking_set_claims_the_other_branch() {
         explicit_logs: &[(SELLER, true)],
     };
     let statement = cooperative.founding.sign_statement(&draft);
-    for index in [3, 6] {
+    for &index in recipients {
         let node = cooperative.machines[ChargerId(index)].charger.get_node_mut();
         node.receive_statement(statement.as_bytes(), cooperative.time).unwrap();
     }
+}
+
+#[test]
+fn validators_that_hold_the_cited_head_follow_no_blocking_set_to_the_other_branch() {
+    let mut cooperative = reissue_credit_without_the_witness();
+    claim_other_branch(&mut cooperative, &[3, 6]);
     assert_eq!(compute_excess_wh_after_return(&mut cooperative), 0);
-    assert!(is_other_branch_decided(&cooperative));
+    assert!(!is_other_branch_decided(&cooperative));
+    assert_cap_holds(&mut cooperative);
+}
+
+/// Validator 6 loses its data, and so has neither the seal nor the successor log when it hears chargers 4 and 5.
+#[test]
+fn charger_that_holds_the_seal_follows_no_uninformed_validators_to_the_other_branch() {
+    let mut cooperative = reissue_credit_without_the_witness();
+    run_days(&mut cooperative, 1, &[3, 7]);
+    cooperative.machines[6].replace_data_disk(MemoryDisk::new());
+    deliver_records(&mut cooperative, |record| !matches!(record, PublicRecord::SealLog { .. }));
+    claim_other_branch(&mut cooperative, &[5, 6]);
+    (0..3).for_each(|_| gossip_separately(&mut cooperative, &[5, 6]));
+    let list_payments =
+        |cooperative: &Cooperative, index| cooperative.machines[ChargerId(index)].list_final_payments(SELLER);
+    assert_eq!(list_payments(&cooperative, 6), list_payments(&cooperative, 5));
+    run_days(&mut cooperative, 3, &[3, 5, 6, 7]);
+    assert!(!is_other_branch_decided(&cooperative));
+    assert_eq!(list_payments(&cooperative, 7), list_payments(&cooperative, 3));
+    assert_cap_holds(&mut cooperative);
+}
+
+/// The new validators hold the cited head before the witness returns. The office hears of the fork first.
+#[test]
+fn other_branch_becomes_final_everywhere_if_the_conviction_precedes_the_reissue() {
+    let mut cooperative = sell_on_other_branch(&[7]);
+    let claim = cooperative.machines[7].get_node().get_replica().get_final_claim(SELLER);
+    abandon_cut_off_quorum(&mut cooperative);
+    cooperative.send_courier_to_office();
+    cooperative.gossip_among(&[3, 4, 5, 6].map(ChargerId));
+    run_days(&mut cooperative, 4, &[3, 5, 6, 7]);
+    assert_eq!(get_reissued_wh(&cooperative, SELLER), 0);
+    for index in [3, 5, 6] {
+        assert_eq!(
+            cooperative.machines[index].get_node().get_replica().get_final_claim(SELLER),
+            claim,
+            "charger={index}"
+        );
+    }
+    assert_eq!(Some(get_final_claim(&cooperative)), claim);
     assert_cap_holds(&mut cooperative);
 }
 

@@ -26,6 +26,8 @@ pub struct AbandonmentSpec {
     pub credit: u32,
     /// Such an origin has signed all heads of both logs. Its first entries `a` and `b` cite the heads `b` and `ab`.
     pub is_origin_forking: bool,
+    /// Whether the office may waive the terminal head before it must. A random run would then rarely reach a reissue.
+    pub has_early_waiver: bool,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
@@ -42,7 +44,9 @@ pub struct AbandonmentState {
     /// Indexed by copy of the office.
     pub reissued_credits: [Option<u32>; 2],
     /// The head by which the credit was first reissued. The seal precedes the grants.
-    sealed_head: Option<Head>,
+    pub sealed_head: Option<Head>,
+    /// Whether the office has waived the terminal head. It does so only before a seal.
+    is_waived: bool,
     /// The prefix of the abandoned log that the office has finalized, up to its last sale.
     booked_head: Head,
 }
@@ -56,6 +60,7 @@ impl AbandonmentState {
         cited_head: Head::EMPTY,
         reissued_credits: [None; 2],
         sealed_head: None,
+        is_waived: false,
         booked_head: Head::EMPTY,
     };
 
@@ -111,10 +116,20 @@ impl RegionModel {
     /// it has an attached claim on it.
     pub(super) fn is_within_cited_head(&self, state: &State, log: usize, node: usize, head: Head) -> bool {
         log != ABANDONED_LOG
+            || state.abandonment.is_waived
             || self.has_defect(Defect::RatificationBeyondCitedHead)
             || list_attached_claims(&state.logs[SUCCESSOR_LOG][node])
                 .filter_map(|claim| self.find_cited_head(state, claim))
                 .all(|cited| head.is_prefix_of(cited))
+    }
+
+    /// Models `find_accept_limit`. Beyond it, a node accepts only what is final without its accept.
+    pub(super) fn is_within_accept_limit(&self, state: &State, step: Step) -> bool {
+        let Step { log, node, records_index, head, .. } = step;
+        self.cooperative.records[records_index].first_open_plan == 0
+            || self.has_defect(Defect::AcceptBeyondCitedHead)
+            || head.is_prefix_of(state.logs[log][node].get_claim(VotePhase::Ratified))
+            || self.is_within_cited_head(state, log, node, head)
     }
 
     /// Returns whether the origin has signed `head`, and the credit for its sales has been issued.
@@ -185,6 +200,7 @@ impl RegionModel {
         let signed_heads = signed_heads.filter(|&head| self.is_signed_and_funded(state, SUCCESSOR_LOG, head));
         match self.cooperative.defect {
             _ if state.start_plans.is_empty() => Vec::new(),
+            _ if state.abandonment.is_waived && !self.has_defect(Defect::ReissueAfterWaiver) => Vec::new(),
             Some(Defect::ReissueAtDecision) => state.logs[ABANDONED_LOG].iter().map(|it| it.final_head).collect(),
             Some(Defect::ReissueBeforeFinality) => {
                 signed_heads.filter_map(|head| self.find_cited_head(state, head)).collect()
@@ -212,9 +228,9 @@ impl RegionModel {
         heads.filter(is_bookable).map(move |booked_head| AbandonmentState { booked_head, ..office })
     }
 
-    /// Lists the states after a step of an honest origin, a booking, or a reissue by a copy of the office.
+    /// Lists the states after a step of an honest origin, a booking, a waiver, or a reissue by a copy of the office.
     pub(super) fn list_abandonment_states(&self, state: &State, is_adversarial: bool) -> Vec<State> {
-        let Some(AbandonmentSpec { credit, is_origin_forking }) = self.cooperative.abandonment else {
+        let Some(AbandonmentSpec { credit, is_origin_forking, has_early_waiver }) = self.cooperative.abandonment else {
             return Vec::new();
         };
         let mut states =
@@ -222,6 +238,18 @@ impl RegionModel {
         let copies = (0..2).filter(|&copy| state.abandonment.reissued_credits[copy].is_none());
         if is_adversarial {
             states.extend(self.list_booking_states(state));
+        }
+        // The office must waive once a final entry lies beyond the cited head.
+        let is_blocked =
+            |head| self.list_followers().any(|node| !self.is_within_cited_head(state, ABANDONED_LOG, node, head));
+        if !state.start_plans.is_empty()
+            && state.abandonment.sealed_head.is_none()
+            && !state.abandonment.is_waived
+            && !self.has_defect(Defect::UnwaivedTerminalHead)
+            && (is_adversarial && has_early_waiver
+                || state.logs[ABANDONED_LOG].iter().any(|position| is_blocked(position.final_head)))
+        {
+            states.push(AbandonmentState { is_waived: true, ..state.abandonment });
         }
         let mut heads = self.list_terminal_heads(state);
         // The office takes only a head on the branch that it follows.

@@ -5,7 +5,7 @@ use itertools::{Itertools, iproduct};
 use stateright::Property;
 
 use super::office::OfficeView;
-use super::{RegionModel, State, get_plan_id};
+use super::{ABANDONED_LOG, RegionModel, State, get_plan_id};
 use crate::model::Head;
 
 pub const AGREEMENT: &str = "honest nodes finalize no conflicting entries";
@@ -62,9 +62,9 @@ impl RegionModel {
                 let echo = position.get_claim(VotePhase::Echoed);
                 position.is_lost[VotePhase::Echoed as usize] && echo != head && head.is_prefix_of(echo)
             });
-        // The seal, which lets ratifiers go beyond the cited head, is not modeled for an abandoned log. So only the
-        // entries within that head must converge.
-        let is_ratifiable = |head| self.list_followers().all(|node| self.is_within_cited_head(state, log, node, head));
+        // The office has reissued the credit beyond the seal of an abandoned log.
+        let seal = state.abandonment.sealed_head.filter(|_| log == ABANDONED_LOG);
+        let is_ratifiable = |head: Head| seal.is_none_or(|sealed| head.is_prefix_of(sealed));
         let final_heads = self.list_followers().map(|node| state.logs[log][node].final_head);
         let prefixes =
             final_heads.clone().flat_map(|head| (1..=head.get_length()).map(move |length| head.get_prefix(length)));

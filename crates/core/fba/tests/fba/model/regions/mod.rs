@@ -127,6 +127,12 @@ pub enum Defect {
     AdditiveReissue,
     /// Ratifies the abandoned log beyond the head that the successor cites.
     RatificationBeyondCitedHead,
+    /// Follows a blocking set beyond the head that the successor cites.
+    AcceptBeyondCitedHead,
+    /// The office never waives the terminal head.
+    UnwaivedTerminalHead,
+    /// The office reissues by a terminal head that it has waived.
+    ReissueAfterWaiver,
     /// Echoes the successor's first entry without holding the cited head.
     EchoWithoutCitedHead,
     /// Echoes the successor's first entry without holding the closure of the earlier plans.

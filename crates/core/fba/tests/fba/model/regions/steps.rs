@@ -138,6 +138,12 @@ impl RegionModel {
                 }]
             };
             match rule {
+                Rule::Back(VotePhase::Accepted)
+                    if !self.is_within_accept_limit(state, step)
+                        && succession.find_confirmed_lengths(&terms, get_lengths) < [length] =>
+                {
+                    false
+                }
                 Rule::Back(phase) => {
                     succession.find_justified_lengths(phase, &terms, &final_lengths, get_lengths) >= [length]
                 }
@@ -211,6 +217,10 @@ impl RegionModel {
             && self.successions[step.log][step.node][step.records_index].uses_phase(phase)
             && (phase != VotePhase::Echoed || self.may_echo(state, step))
             && (phase != VotePhase::Ratified || self.may_ratify(state, step))
+            // The seal of an abandoned log may arrive late, and then limits the accepts too.
+            && (step.is_adversarial
+                || step.log != ABANDONED_LOG
+                || state.abandonment.sealed_head.is_none_or(|sealed| head.is_prefix_of(sealed)))
             && (self.is_justified(state, step, rule)
                 || (phase == VotePhase::Echoed && self.has_defect(Defect::EarlyEcho)));
         match phase {
