@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use cowbridge_protocol::{ChargerId, HOUR_S, MAX_CHARGER_COUNT, Proof, Scope, Statement, VotePhase, prefetch_value};
+use cowbridge_protocol::{ChargerId, HOUR_S, MAX_CHARGER_COUNT, Proof, Scope, Statement, prefetch_value};
 use serde::{Deserialize, Serialize};
 
 use crate::Salt;
@@ -80,7 +80,7 @@ struct Slot {
     interest_time: i64,
     /// When `statement` reached this charger. A phone does not set it.
     arrival_time: i64,
-    /// The counter of the first cached statement with the claims of `statement`.
+    /// The counter of the first cached statement with the claims of `statement`. A phone does not set it.
     change_counter: u32,
 }
 
@@ -109,14 +109,6 @@ pub(crate) fn unpack_key(key: u32) -> (ChargerId, Scope) {
 fn compute_fingerprint(statement: &Statement, salt: &Salt) -> u8 {
     // The signer can reuse the first half of a signature, but the second then depends on the body.
     salt.compute_fingerprint(statement.get_signature().as_bytes().last_chunk().expect("a signature has 64 bytes"))
-}
-
-fn has_same_claims(left: &Statement, right: &Statement) -> bool {
-    let has_same_lengths = |phase| {
-        let lengths = left.list_sections().flat_map(|section| section.list_lengths(phase));
-        lengths.eq(right.list_sections().flat_map(|section| section.list_lengths(phase)))
-    };
-    VotePhase::ALL.into_iter().all(has_same_lengths) && left.list_explicit_claims() == right.list_explicit_claims()
 }
 
 impl StatementCache {
@@ -229,27 +221,34 @@ impl StatementCache {
         }
     }
 
+    /// For a phone. It keeps no history of the signer, and so does not read the statement that it replaces.
     pub fn insert(&mut self, statement: &Arc<Statement>) -> Insertion {
+        self.replace_statement(statement, |_| {})
+    }
+
+    /// For a charger. It also notes `time`, and whether the claims have changed.
+    pub fn insert_arrival(&mut self, statement: &Arc<Statement>, time: i64) -> Insertion {
+        self.replace_statement(statement, |slot| {
+            slot.arrival_time = time;
+            if slot.statement.as_ref().is_none_or(|held| !held.has_same_claims(statement)) {
+                slot.change_counter = statement.counter;
+            }
+        })
+    }
+
+    /// Calls `update_slot` before a new `statement` replaces the held one.
+    fn replace_statement(&mut self, statement: &Arc<Statement>, update_slot: impl FnOnce(&mut Slot)) -> Insertion {
         let Ok(index) = self.find_index(statement.signer, statement.scope) else { return Insertion::Ignored };
         let slot = &mut self.slots[index];
-        match &mut slot.statement {
+        match &slot.statement {
             Some(held) if held.counter >= statement.counter => {
                 Proof::from_statements(held, statement).map_or(Insertion::Ignored, Insertion::Conflict)
             }
-            held => {
-                if held.as_ref().is_none_or(|held| !has_same_claims(held, statement)) {
-                    slot.change_counter = statement.counter;
-                }
-                *held = Some(statement.clone());
+            _ => {
+                update_slot(slot);
+                slot.statement = Some(statement.clone());
                 Insertion::New
             }
-        }
-    }
-
-    /// Call it when [`Self::insert`] has found `statement` to be new.
-    pub fn note_arrival(&mut self, statement: &Statement, time: i64) {
-        if let Ok(index) = self.find_index(statement.signer, statement.scope) {
-            self.slots[index].arrival_time = time;
         }
     }
 

@@ -207,6 +207,11 @@ impl Committee {
         self.list_members().filter_map(|(_, latest)| latest)
     }
 
+    /// See [`Members::has_longer_claim`].
+    pub(super) fn has_longer_claim(&self, log: ChargerId, length: u32) -> bool {
+        self.members.has_longer_claim(log, length)
+    }
+
     /// Starts to load what [`Self::add_statement`] changes for `signer`.
     pub(super) fn prefetch_member(&self, signer: ChargerId) {
         self.members.prefetch_member(signer);

@@ -170,9 +170,8 @@ impl Committees {
             self.statements.note_interest(signer, scope, time);
         }
         let is_uncached = self.statements.get_statement(signer, scope).inspect(|old| old.prefetch_sections()).is_none();
-        let insertion = self.statements.insert(statement);
+        let insertion = self.statements.insert_arrival(statement, time);
         if matches!(insertion, Insertion::New) {
-            self.statements.note_arrival(statement, time);
             // The cache may have evicted a statement that a committee still holds.
             let mut held = self.committees.iter().filter_map(|committee| committee.find_latest(signer));
             if is_uncached && let Some(proof) = held.find_map(|held| Proof::from_statements(held, statement)) {

@@ -1,5 +1,6 @@
 //! The members of one committee, with the lengths that they claim and those that this node has verified.
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -26,6 +27,8 @@ pub(super) struct Members {
     claimed: LengthTable,
     /// On the followed branches.
     verified: LengthTable,
+    /// Logs, each with a length that no latest statement exceeds. See [`Self::has_longer_claim`].
+    claim_bounds: RefCell<Vec<(ChargerId, u32)>>,
     /// Those that have raised an echo or an accept in `verified`, and are not stored yet.
     pub counted_statements: Vec<Arc<Statement>>,
 }
@@ -39,6 +42,7 @@ impl Members {
             indexes: HashMap::default(),
             claimed,
             verified,
+            claim_bounds: RefCell::default(),
             counted_statements: Vec::new(),
         }
     }
@@ -91,6 +95,7 @@ impl Members {
     pub fn add_statement(&mut self, statement: &Arc<Statement>, sections: Range<u16>, valleys: &Valleys) {
         let index = self.find_index(statement.signer).expect("the signer is a member");
         self.members[index].1.add_statement(statement, sections, valleys, self.valley);
+        self.claim_bounds.get_mut().retain(|&(log, bound)| statement.get_greatest_length(log) <= bound);
         for phase in FINALIZING_SIDES {
             for (batch, lengths) in self.read_latest_lengths(index, phase, valleys).iter().enumerate() {
                 self.claimed.raise_lanes(phase, index, batch, lengths);
@@ -106,6 +111,22 @@ impl Members {
                 self.add_statement(&statement, sections, valleys);
             }
         }
+    }
+
+    /// Returns whether a latest statement claims more than `length` entries of `log`, in any phase. Every contact asks that
+    /// for each convicted log, so a negative answer is kept until a new statement exceeds it.
+    pub fn has_longer_claim(&self, log: ChargerId, length: u32) -> bool {
+        let mut bounds = self.claim_bounds.borrow_mut();
+        if bounds.iter().any(|&(other, bound)| other == log && bound <= length) {
+            return false;
+        }
+        let mut statements = self.members.iter().filter_map(|(_, member)| member.get_latest());
+        let has_longer_claim = statements.any(|statement| statement.get_greatest_length(log) > length);
+        if !has_longer_claim {
+            bounds.retain(|&(other, _)| other != log);
+            bounds.push((log, length));
+        }
+        has_longer_claim
     }
 
     /// Returns the lengths that `id` claims to have accepted, on whatever branches.

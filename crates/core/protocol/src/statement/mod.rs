@@ -207,6 +207,7 @@ impl Statement {
         prefetch_slice(&self.sections);
         prefetch_slice(&self.logs);
         prefetch_slice(&self.bytes);
+        prefetch_slice(&self.explicit_claims);
     }
 
     pub fn as_bytes(&self) -> &[u8] {
@@ -253,6 +254,20 @@ impl Statement {
     /// Returns the claimed length of a log, or 0.
     pub fn get_length(&self, log: ChargerId, phase: VotePhase) -> u32 {
         self.find_section(log).map_or(0, |(section, index)| section.get_length(index, phase))
+    }
+
+    /// Returns the greatest [`Self::get_length`] of `log` in any phase.
+    pub fn get_greatest_length(&self, log: ChargerId) -> u32 {
+        self.find_section(log).map_or(0, |(section, index)| {
+            VotePhase::ALL.into_iter().map(|phase| section.get_length(index, phase)).fold(0, u32::max)
+        })
+    }
+
+    /// Returns whether both statements have the same sections, lengths and explicit claims.
+    pub fn has_same_claims(&self, other: &Self) -> bool {
+        self.sections.len() == other.sections.len()
+            && self.list_sections().zip(other.list_sections()).all(|(left, right)| left.has_same_lengths(right))
+            && self.explicit_claims == other.explicit_claims
     }
 
     /// Returns whether the signer will never again echo an entry of `log`. The echo in this statement is then its last

@@ -346,6 +346,12 @@ impl<'a> Section<'a> {
         select_length(phase, accepted, backed)
     }
 
+    /// Returns whether both sections have the same logs, and the same length for each log and phase.
+    pub(super) fn has_same_lengths(self, other: Self) -> bool {
+        VotePhase::ALL.into_iter().all(|phase| self.get_frontier(phase) == other.get_frontier(phase))
+            && slice(&self.statement.logs, &self.layout.logs) == slice(&other.statement.logs, &other.layout.logs)
+    }
+
     pub(super) fn is_stopped(self, index: usize) -> bool {
         self.layout.masks.stopped >> index & 1 == 1
     }

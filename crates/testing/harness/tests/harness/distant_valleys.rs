@@ -209,13 +209,8 @@ fn distant_statement_that_repeats_its_claims_travels_only_every_third_day() {
         [(1, 1, vec![0]), (2, 1, vec![0]), (3, 2, vec![0, 1, 2]), (4, 2, vec![0, 1, 2]), (6, 2, vec![0, 1, 2, 3])]
     {
         let claims = &[[Some(Claim { length, hash: [1; 32] })]];
-        cache.insert(&LARGE.sign_statement(&UniformDraft {
-            signer,
-            counter: day * 1_440,
-            quorum_set,
-            claims,
-            explicit_logs: &[],
-        }));
+        let draft = UniformDraft { signer, counter: day * 1_440, quorum_set, claims, explicit_logs: &[] };
+        cache.insert_arrival(&LARGE.sign_statement(&draft), 0);
         let describe_holder =
             |day| StatementPosition { counter: day * 1_440, ..StatementPosition::request_signer(signer) };
         let mut positions = Vec::from_iter((0..day).map(describe_holder));
