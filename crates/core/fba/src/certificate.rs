@@ -53,6 +53,13 @@ impl Federation {
         rule.map(|rule| rule.get_planned_set().clone()).is_some_and(|set| self.declare_quorum_set(signer, &set))
     }
 
+    /// Returns a lower bound on the signers for which [`Self::is_certificate`] holds.
+    pub fn count_min_signers(&self) -> usize {
+        let own_set = self.get_own_set();
+        let slice_count = (own_set.threshold as usize).saturating_sub(own_set.inner_sets.len());
+        self.get_echo_rule().map_or(slice_count, |rule| rule.get_certificate_threshold().min(slice_count))
+    }
+
     /// Returns whether the signers of a checkpoint are a whole quorum or, for a node with short certificates,
     /// reach the certificate threshold.
     pub fn is_certificate(&self, has_signed: impl Fn(NodeIndex) -> bool) -> bool {

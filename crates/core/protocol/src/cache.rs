@@ -11,7 +11,7 @@ use crate::segment::Run;
 use crate::signature_index::SignatureIndex;
 use crate::statement::FlightMemo;
 use crate::value_pool::ValuePool;
-use crate::{ChargerId, Directory, Statement};
+use crate::{ChargerId, Directory, PublicKey, Signature, Statement};
 
 /// Lets many phones or simulated chargers of one cooperative verify a value once and hold one copy of it.
 ///
@@ -25,6 +25,8 @@ pub struct SharedCache {
     pub(crate) records: DashMap<u64, Arc<RecordTable>, RandomState>,
     /// Hashes of the key, digest and signature of what is known to be validly signed.
     pub(crate) signatures: DashSet<crate::Hash, RandomState>,
+    /// By the digest of a checkpoint, its signatures that are known to be valid. They travel together, so one lookup serves all.
+    pub(crate) checkpoint_signatures: DashMap<crate::Hash, Vec<(PublicKey, Signature)>, RandomState>,
     pub(crate) flights: FlightMemo,
     pub(crate) values: ValuePool,
     /// By log and length. See [`Directory::share_base`].
@@ -39,6 +41,7 @@ impl SharedCache {
         self.records.retain(|_, table| Arc::strong_count(table) > 1);
         self.bases.retain(|_, base| base.strong_count() > 0);
         self.signatures.clear();
+        self.checkpoint_signatures.clear();
     }
 }
 

@@ -123,7 +123,8 @@ impl Certificate {
     }
 
     pub fn sign(&mut self, signer: ChargerId, key: &SecretKey, directory: &Directory) {
-        let signature = directory.sign_value(key, Checkpoint::clone(&self.checkpoint)).signature;
+        let signature = key.sign_digest(&self.digest);
+        directory.memoize_checkpoint_signatures(&self.digest, &[(key.get_public_key(), signature)]);
         self.insert_signatures(&[CheckpointSignature { signer, signature }], directory);
     }
 
@@ -138,13 +139,10 @@ impl Certificate {
         signatures.retain(|&CheckpointSignature { signer, .. }| {
             !self.has_signer(signer) && directory.get_key(signer).is_ok() && !directory.is_contested(signer)
         });
-        let items = signatures.iter().filter_map(|it| Some((directory.get_key(it.signer).ok()?, it.signature)));
-        let unverified =
-            Vec::from_iter(items.filter(|(key, it)| !directory.is_memoized_as_valid(key, &self.digest, it)));
-        if !directory.verifier.verify_batch(unverified.iter().map(|&(key, signature)| (key, self.digest, signature))) {
+        let items = signatures.iter().filter_map(|it| Some((*directory.get_key(it.signer).ok()?, it.signature)));
+        if !directory.verify_checkpoint_signatures(&self.digest, items.collect()) {
             return Err(VerifyError::Signature(Checkpoint::DOMAIN));
         }
-        unverified.iter().for_each(|(key, signature)| directory.memoize_valid_signature(key, &self.digest, signature));
         self.insert_signatures(&signatures, directory);
         Ok(())
     }
@@ -157,10 +155,11 @@ impl Certificate {
     }
 
     pub fn retain_signers(&mut self, mut is_kept: impl FnMut(ChargerId) -> bool) {
-        let signatures = Vec::from_iter(self.signatures.iter().copied().filter(|held| is_kept(held.signer)));
-        if signatures.len() < self.signatures.len() {
-            self.signatures = signatures.into();
-        }
+        let Some(index) = self.signatures.iter().position(|held| !is_kept(held.signer)) else { return };
+        let mut signatures = Vec::with_capacity(self.signatures.len() - 1);
+        signatures.extend_from_slice(&self.signatures[..index]);
+        signatures.extend(self.signatures[index + 1..].iter().filter(|held| is_kept(held.signer)));
+        self.signatures = signatures.into();
     }
 
     fn insert_signatures(&mut self, signatures: &[CheckpointSignature], directory: &Directory) {
@@ -178,7 +177,8 @@ impl Certificate {
     /// the public records do not name that set. A phone can tell no more; a node judges by its own quorum set.
     pub fn reaches_planned_threshold(&self, directory: &Directory) -> Option<bool> {
         let (validators, threshold) = directory.find_planned_signers(&self.checkpoint.valley, self.checkpoint.plan)?;
-        Some(validators.iter().filter(|&&validator| self.has_signer(validator)).count() >= threshold)
+        let count_signers = || validators.iter().filter(|&&validator| self.has_signer(validator)).count();
+        Some(self.signatures.len() >= threshold && count_signers() >= threshold)
     }
 }
 

@@ -3,6 +3,7 @@
 use cowbridge_fba::{CertifiedPrefix, PlanId};
 use serde::{Deserialize, Serialize};
 
+use crate::block_hash::hash_parts;
 use crate::codec::{encode, require_range};
 use crate::{ChargerId, DecodeError, Hash, MAX_CHARGER_COUNT, Roster, Signable};
 
@@ -101,7 +102,7 @@ impl Checkpoint {
         validators: impl IntoIterator<Item = ChargerId>,
     ) -> Option<ChargerId> {
         let key = blake3::derive_key("cowbridge proposer v1", &encode(&(valley, round)));
-        validators.into_iter().max_by_key(|validator| *blake3::keyed_hash(&key, &validator.0.to_le_bytes()).as_bytes())
+        validators.into_iter().max_by_key(|validator| hash_parts(Some(&key), &[&validator.0.to_le_bytes()]))
     }
 
     /// Returns whether its round is that of its proposer, among `validators`.

@@ -28,6 +28,28 @@ impl Directory {
         is_valid
     }
 
+    /// Returns whether all `signatures` of the checkpoint with `digest` are valid.
+    pub(crate) fn verify_checkpoint_signatures(
+        &self,
+        digest: &Hash,
+        mut signatures: Vec<(PublicKey, Signature)>,
+    ) -> bool {
+        if let Some(valid) = self.cache.as_ref().and_then(|cache| cache.checkpoint_signatures.get(digest)) {
+            signatures.retain(|(key, signature)| !valid.iter().any(|it| it.0 == *key && it.1 == *signature));
+        }
+        let is_valid = self.verifier.verify_batch(signatures.iter().map(|(key, signature)| (key, *digest, *signature)));
+        if is_valid {
+            self.memoize_checkpoint_signatures(digest, &signatures);
+        }
+        is_valid
+    }
+
+    pub(crate) fn memoize_checkpoint_signatures(&self, digest: &Hash, signatures: &[(PublicKey, Signature)]) {
+        if let Some(cache) = self.cache.as_ref().filter(|_| !signatures.is_empty()) {
+            cache.checkpoint_signatures.entry(*digest).or_default().extend(signatures);
+        }
+    }
+
     pub(crate) fn is_memoized_as_valid(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
         self.cache.as_ref().is_some_and(|cache| cache.signatures.contains(&hash_arguments(key, digest, signature)))
     }

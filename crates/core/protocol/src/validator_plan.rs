@@ -76,6 +76,8 @@ impl From<ValidatorPolicy> for ValidatorPolicyChange {
 #[derive(Clone, Debug, Default)]
 pub struct ValidatorPlans {
     plans: BTreeMap<RecordNumber, ValidatorPlan>,
+    /// The keys of `plans`, by valley.
+    plan_numbers: BTreeMap<String, BTreeSet<RecordNumber>>,
     echo_rules: BTreeMap<RecordNumber, Arc<EchoRule>>,
     /// By valley.
     founding_rules: Arc<BTreeMap<String, Arc<EchoRule>>>,
@@ -100,7 +102,10 @@ impl ValidatorPlans {
     pub(crate) fn insert_plan(&mut self, number: RecordNumber, plan: &ValidatorPlan) {
         let quorum_set = plan.build_quorum_set();
         if quorum_set.validate().is_ok() && Statement::check_quorum_set(&quorum_set).is_ok() {
-            self.plans.insert(number, plan.clone());
+            if let Some(replaced) = self.plans.insert(number, plan.clone()) {
+                self.plan_numbers.entry(replaced.valley).or_default().remove(&number);
+            }
+            self.plan_numbers.entry(plan.valley.clone()).or_default().insert(number);
             self.record_count += 1;
         }
     }
@@ -183,7 +188,7 @@ impl ValidatorPlans {
 
     /// Lists the published plans of `valley` in ascending order.
     pub fn list_plans(&self, valley: &str) -> impl DoubleEndedIterator<Item = (RecordNumber, &ValidatorPlan)> {
-        self.plans.iter().filter(move |(_, plan)| plan.valley == valley).map(|(&number, plan)| (number, plan))
+        self.plan_numbers.get(valley).into_iter().flatten().map(|&number| (number, &self.plans[&number]))
     }
 
     /// Returns the plan of `valley` before which all are closed.

@@ -106,8 +106,8 @@ impl CheckpointRelay {
     ) -> Option<CheckpointPosition> {
         let (held, needs_quorum) = (self.cache.get_valley(valley), self.quorum_times.contains_key(&valley));
         // A certificate that the phone has taken on trust may be forged, so it must not keep out one of a lower rank.
-        let is_trusted = held.get_certificate().is_some_and(|it| it.reaches_planned_threshold(directory).is_none());
-        let rank = if is_trusted && peer.rank? < held.get_rank() { Default::default() } else { held.get_rank() };
+        let is_trusted = || held.get_certificate().is_some_and(|it| it.reaches_planned_threshold(directory).is_none());
+        let rank = if peer.rank? < held.get_rank() && is_trusted() { Default::default() } else { held.get_rank() };
         let offers_list = peer.transfer_lag == Some(0) && held.lacks_transfer_list();
         (peer.rank? > rank || offers_list || needs_quorum || peer.collects_proposals || !peer.held.is_empty()).then(
             || {

@@ -8,6 +8,8 @@ use super::Verdict;
 use super::transfer_lists::compute_transfer_list;
 use crate::Replica;
 
+pub(super) const MAX_PROPOSED_COUNT: usize = 2;
+
 /// Returns the commitments for `checkpoint`, whose heads are final here, in ascending order of tag.
 /// `transfers` is the valley's newest certified list.
 pub(super) fn propose_commitments(
@@ -15,10 +17,9 @@ pub(super) fn propose_commitments(
     transfers: Option<&TransferList>,
     replica: &Replica,
 ) -> Vec<Commitment> {
-    [commit_to_transfers(checkpoint, transfers, replica), replica.propose_snapshot(checkpoint)]
-        .into_iter()
-        .flatten()
-        .collect()
+    let commitments: [_; MAX_PROPOSED_COUNT] =
+        [commit_to_transfers(checkpoint, transfers, replica), replica.propose_snapshot(checkpoint)];
+    commitments.into_iter().flatten().collect()
 }
 
 /// Recomputes one `commitment` of `checkpoint`, whose heads are final here. Every commit asks again after

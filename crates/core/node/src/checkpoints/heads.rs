@@ -34,8 +34,11 @@ impl Certifier<'_> {
         let valleys = self.checkpoints.cache.list_valleys();
         let proposals = valleys.flat_map(|(valley, held)| held.list_proposals().iter().map(move |it| (valley, it)));
         let has_signers = |(valley, proposal): &(_, &Certificate)| {
-            let federation = self.find_federation(*valley, proposal.get_checkpoint());
-            federation.is_some_and(|federation| federation.is_certificate(|id| proposal.has_signer(id)))
+            let plan = self.get_succession(*valley).find_plan(proposal.get_checkpoint().plan);
+            plan.is_some_and(|plan| proposal.list_signatures().len() >= plan.federation.count_min_signers())
+                && self
+                    .find_federation(*valley, proposal.get_checkpoint())
+                    .is_some_and(|federation| federation.is_certificate(|id| proposal.has_signer(id)))
         };
         for (valley, mut proposal) in Vec::from_iter(proposals.filter(has_signers).map(|(it, held)| (it, held.clone())))
         {

@@ -5,7 +5,7 @@ use cowbridge_protocol::{
     ChargerId, Checkpoint, CheckpointHead, CheckpointRank, Hash, MAX_CHECKPOINT_LOG_COUNT, TransferList, ValleyIndex,
 };
 
-use super::commitments::{check_commitment, propose_commitments};
+use super::commitments::{MAX_PROPOSED_COUNT, check_commitment, propose_commitments};
 use crate::Replica;
 
 /// Whether a node may sign a checkpoint.
@@ -27,6 +27,18 @@ fn collect_hashes(heads: &[CheckpointHead], replica: &Replica) -> Option<Vec<Has
     heads.iter().map(|head| replica.get_hash(head.log, head.prefix.length)).collect()
 }
 
+/// Returns false if no checkpoint that [`draft_checkpoint`] can return outranks `certified_rank`. It hashes nothing.
+pub(super) fn may_outrank(
+    certified_rank: CheckpointRank,
+    valley: ValleyIndex,
+    succession: &Succession,
+    replica: &Replica,
+) -> bool {
+    let (logs, plan) = (&replica.get_directory().get_valleys().get_valley(valley).logs, succession.get_newest().plan);
+    let entry_count = logs.iter().map(|&log| u64::from(find_signable_length(log, plan, succession, replica))).sum();
+    entry_count > 0 && CheckpointRank { plan, entry_count, commitment_count: MAX_PROPOSED_COUNT as u8 } > certified_rank
+}
+
 /// Returns a checkpoint of all that the node may sign of `valley` under the newest plan of `succession`, if
 /// that outranks `certified_rank`. `transfers` is any certified list of the valley.
 pub(crate) fn draft_checkpoint(
@@ -36,6 +48,7 @@ pub(crate) fn draft_checkpoint(
     replica: &Replica,
     (certified_rank, transfers): (CheckpointRank, Option<&TransferList>),
 ) -> Option<Checkpoint> {
+    may_outrank(certified_rank, valley, succession, replica).then_some(())?;
     let (valley, plan) = (replica.get_directory().get_valleys().get_valley(valley), succession.get_newest().plan);
     let describe_log = |&log: &ChargerId| {
         let length = Some(find_signable_length(log, plan, succession, replica)).filter(|&length| length > 0)?;
@@ -47,7 +60,6 @@ pub(crate) fn draft_checkpoint(
     let heads_digest = Checkpoint::digest_hashes(&collect_hashes(&heads, replica)?);
     let checkpoint =
         Checkpoint { valley: valley.name.clone(), plan, round, proposer, heads, heads_digest, commitments: Vec::new() };
-    (checkpoint.compute_rank() >= CheckpointRank { commitment_count: 0, ..certified_rank }).then_some(())?;
     let checkpoint = Checkpoint { commitments: propose_commitments(&checkpoint, transfers, replica), ..checkpoint };
     (checkpoint.compute_rank() > certified_rank).then_some(checkpoint)
 }

@@ -89,6 +89,9 @@ impl ValleyCheckpoints {
 
     /// Replaces the held copy of the checkpoint of `proposal`. Without one, it adds a proposal that outranks the certificate.
     pub fn insert_proposal(&mut self, proposal: Certificate, directory: &Directory) {
+        let is_short_certificate = |it: &Certificate| it.reaches_planned_threshold(directory) == Some(true);
+        let may_add_certificate =
+            self.proposals.len() >= MAX_SHORT_CERTIFICATE_COUNT && is_short_certificate(&proposal);
         let mut copies = self.certificate.iter_mut().chain(&mut self.proposals);
         if let Some(held) = copies.find(|held| held.get_digest() == proposal.get_digest()) {
             *held = proposal;
@@ -98,9 +101,9 @@ impl ValleyCheckpoints {
             self.proposals.insert(index, proposal);
             self.evict_second_oldest(MAX_PROPOSALS_PER_PROPOSER, |held| held.get_checkpoint().proposer == proposer);
         }
-        self.evict_second_oldest(MAX_SHORT_CERTIFICATE_COUNT, |it| {
-            it.reaches_planned_threshold(directory) == Some(true)
-        });
+        if may_add_certificate {
+            self.evict_second_oldest(MAX_SHORT_CERTIFICATE_COUNT, is_short_certificate);
+        }
         if self.proposals.len() > MAX_PROPOSAL_COUNT {
             let indexes = (0..self.proposals.len()).rev();
             let least_signed = indexes.min_by_key(|&index| self.proposals[index].list_signatures().len());
