@@ -25,6 +25,8 @@ pub(crate) const COUNTED_SIGNATURES_FILE: &str = "counted-signatures";
 const MAX_KEPT_COUNT: usize = 8;
 /// Fewer appended bytes are not worth a rewrite.
 const MIN_REWRITE_BYTES: usize = 64 * 1_024;
+/// A rewrite follows appends of this multiple of its own size, so it adds a third to the bytes written.
+const APPENDED_SIZE_RATIO: usize = 3;
 
 /// The variant is the version. A frame of a later one is skipped.
 #[derive(Deserialize, Serialize)]
@@ -104,6 +106,11 @@ impl CoveredLengths {
     }
 }
 
+/// Returns the bytes that may follow a first frame of `frame_bytes`.
+fn count_free_bytes(frame_bytes: usize) -> usize {
+    (APPENDED_SIZE_RATIO * frame_bytes).max(frame_bytes + MIN_REWRITE_BYTES)
+}
+
 /// Returns whether `newer` certifies all that `older` does.
 fn covers_certificate(newer: &WireCertificate, older: &WireCertificate) -> bool {
     older.checkpoint.heads.iter().all(|head| {
@@ -126,7 +133,7 @@ impl CountedSignatures {
         }
         if valid_bytes == bytes.len() {
             let first_frame_bytes = frames.first().map_or(0, |frame| frame.len() + FRAME_OVERHEAD);
-            loaded.free_bytes = (2 * first_frame_bytes + MIN_REWRITE_BYTES).saturating_sub(valid_bytes);
+            loaded.free_bytes = (first_frame_bytes + count_free_bytes(first_frame_bytes)).saturating_sub(valid_bytes);
         }
         Ok(loaded)
     }
@@ -209,7 +216,7 @@ impl CountedSignatures {
         let certificates = self.certificates.values().flat_map(|kept| kept.iter().rev()).cloned().collect();
         let frame = Frame::Version1 { statements: StatementFlight::encode(self.list_statements()), certificates };
         let frame = encode_frame(&encode(&frame));
-        self.free_bytes = frame.len() + MIN_REWRITE_BYTES;
+        self.free_bytes = count_free_bytes(frame.len());
         disk.replace(COUNTED_SIGNATURES_FILE, &frame)
     }
 }
