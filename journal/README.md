@@ -15,6 +15,7 @@ One file per design decision, by area: the problem, every option with its number
 - [Bounding a flood without a clock](decisions/agreement/write-budget.md)
 - [One party's fault must stay its own](decisions/agreement/isolation.md)
 - [Certificates: the rules, and their model](decisions/agreement/certificates.md)
+- [Fewer checkpoints and snapshots in a sparse ledger](decisions/agreement/sparse-ledgers.md)
 - [Requested statements](decisions/agreement/requested-statements.md)
 - [Transfers from a certified valley](decisions/agreement/certified-transfers.md)
 - [Successor logs](decisions/agreement/successor-logs.md)

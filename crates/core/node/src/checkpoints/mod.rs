@@ -7,6 +7,7 @@ mod conflicts;
 mod exchange;
 mod heads;
 mod office_ballots;
+mod pacing;
 mod rounds;
 mod signer;
 mod storage;
@@ -23,6 +24,7 @@ use cowbridge_sync::{CheckpointCache, TransferUpdate};
 
 #[cfg(feature = "tamper")]
 pub(crate) use self::certificate_guard::CERTIFICATE_GUARD_FILES;
+use self::pacing::CertificateWait;
 pub use self::signer::Verdict;
 pub(crate) use self::signer::{check_checkpoint, draft_checkpoint};
 use self::storage::HeadStorage;
@@ -46,6 +48,7 @@ struct ValleyProgress {
     quorum_round: Option<u32>,
     /// That of the last transfer list that the replica has read.
     read_rank: CheckpointRank,
+    wait: CertificateWait,
 }
 
 pub(crate) struct Checkpoints {
@@ -143,10 +146,13 @@ impl<'a> Certifier<'a> {
             self.checkpoints.new_certificates.push((valley, certificate.clone()));
         }
         if is_whole && certificate.get_checkpoint().compute_rank() > held.get_rank() {
+            let age_rounds = self.round.saturating_sub(certificate.get_checkpoint().round);
             held.replace_certificate(certificate, self.round);
             held.arrival_index = self.checkpoints.arrival_count;
             self.checkpoints.arrival_count += 1;
-            self.checkpoints.get_progress(valley).change_round = Some(self.round);
+            let progress = self.checkpoints.get_progress(valley);
+            progress.change_round = Some(self.round);
+            progress.wait.record_certificate(age_rounds);
         } else {
             held.insert_proposal(certificate, self.replica.get_directory());
         }

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use cowbridge_protocol::{Certificate, ChargerId, Checkpoint, LedgerFormat, ValleyIndex};
 
+use super::signer::may_outrank;
 use super::{Certifier, Verdict, check_checkpoint, draft_checkpoint};
 
 /// A validator that has had no visitor in its round makes up for it within this many.
-const MAX_LATE_ROUNDS: u32 = 16;
+pub(super) const MAX_LATE_ROUNDS: u32 = 16;
 /// For this many rounds after a visitor has collected a whole quorum, the node also signs what is certified already.
 const QUORUM_INTEREST_ROUNDS: u32 = 60;
 
@@ -65,17 +66,22 @@ impl Certifier<'_> {
     /// Proposes in the last round that is the node's, if that has news and no later proposer has taken over.
     fn propose_checkpoint(&mut self, valley: ValleyIndex, proposer: ChargerId) {
         let (succession, current_round) = (self.get_succession(valley), self.round);
+        let interval = self.update_wait(valley);
         let next_round = self.checkpoints.get_progress(valley).next_round.get_or_insert(current_round);
         // After a step back of the clock, it starts anew.
         let first_round = if *next_round > current_round + 1 { current_round } else { *next_round };
         *next_round = first_round.max(current_round);
+        let rounds = first_round.max(current_round.saturating_sub(MAX_LATE_ROUNDS.max(interval)))..=current_round;
+        let mut rounds = rounds.rev().filter(|round| round.is_multiple_of(interval)).peekable();
+        let held = self.checkpoints.cache.get_valley(valley);
+        if rounds.peek().is_none() || !may_outrank(held.get_rank(), valley, succession, self.replica) {
+            return;
+        }
         let name = &self.replica.get_directory().get_valleys().get_valley(valley).name;
         let proposers = self.list_proposers(name, succession.get_newest().plan, &succession.get_newest().federation);
         let is_own =
             |&round: &u32| Checkpoint::select_proposer(name, round, proposers.iter().copied()) == Some(proposer);
-        let rounds = first_round.max(current_round.saturating_sub(MAX_LATE_ROUNDS))..=current_round;
-        let Some(round) = rounds.into_iter().rfind(is_own) else { return };
-        let held = self.checkpoints.cache.get_valley(valley);
+        let Some(round) = rounds.find(is_own) else { return };
         let mut signed =
             held.list_proposals().iter().filter(|it| it.has_signer(proposer)).chain(held.get_certificate());
         if signed.any(|held| (round + 1..=current_round).contains(&held.get_checkpoint().round)) {

@@ -43,10 +43,13 @@ impl Node {
 
     fn advance_snapshots(&mut self, validates_all: bool, time: i64) -> Result<bool, NodeError> {
         let true_time = self.estimate_true_time(time);
-        let (Self { replica, store, consensus, .. }, mut step) = (&mut *self, SnapshotStep::Idle);
+        let (Self { replica, store, consensus, checkpoints, .. }, mut step) = (&mut *self, SnapshotStep::Idle);
         store.write_durably(|store| {
             step = replica.run_snapshot_step(
                 |replica, valley| validates_all || is_snapshot_builder(valley, consensus, replica, store),
+                |replica, valley| {
+                    checkpoints.find_proposal_interval(&consensus.list_committees()[usize::from(valley)], replica)
+                },
                 true_time,
             )?;
             Ok(())

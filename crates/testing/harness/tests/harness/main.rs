@@ -98,6 +98,7 @@ mod settlement;
 mod shared_wallets;
 mod short_windows;
 mod signed_pricing;
+mod sparse_ledgers;
 mod sparse_traffic;
 mod split_validators;
 mod stalled_logs;

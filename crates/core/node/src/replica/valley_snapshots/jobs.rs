@@ -7,6 +7,7 @@ use cowbridge_storage::StorageError;
 
 use super::builder::{BuildFailure, BuildProgress, SnapshotBuilder};
 use super::installation::Installation;
+use super::proposals::PROPOSAL_INTERVAL_ROUNDS;
 use crate::piece_file::SLOTS_PER_SYNC;
 use crate::{Replica, ValleyState};
 
@@ -26,9 +27,11 @@ pub(crate) enum SnapshotStep {
 
 impl Replica {
     /// Runs one step. The node builds the next snapshot of each valley for which `is_validated` holds.
+    /// `find_interval` returns the rounds between two proposals for a valley, or `None` if none is to come.
     pub(crate) fn run_snapshot_step(
         &mut self,
         is_validated: impl Fn(&Self, ValleyIndex) -> bool,
+        find_interval: impl Fn(&Self, ValleyIndex) -> Option<u32>,
         time: i64,
     ) -> Result<SnapshotStep, StorageError> {
         if self.own_log.is_none() || !self.directory.can_write_format(LedgerFormat::VERSION_4) {
@@ -54,7 +57,7 @@ impl Replica {
         self.save_valley_snapshots()?;
         let valleys = self.directory.get_valleys().list_valleys().map(|(valley, _)| valley);
         for valley in Vec::from_iter(valleys.filter(|&valley| self.get_valley_state(valley) == ValleyState::Applied)) {
-            if let Some(job) = self.find_build(valley, is_validated(self, valley), round) {
+            if let Some(job) = self.find_build(valley, is_validated(self, valley), &find_interval, round) {
                 self.valley_snapshots.job = Some(job);
                 return Ok(SnapshotStep::Progress);
             }
@@ -80,7 +83,13 @@ impl Replica {
     }
 
     /// Selects what to build: the newest certified snapshot, else a proposed one, else the node's own proposal.
-    fn find_build(&mut self, valley: ValleyIndex, is_validated: bool, round: u32) -> Option<Job> {
+    fn find_build(
+        &mut self,
+        valley: ValleyIndex,
+        is_validated: bool,
+        find_interval: impl Fn(&Self, ValleyIndex) -> Option<u32>,
+        round: u32,
+    ) -> Option<Job> {
         // A signer notes proposals in the catalog.
         if is_validated || self.find_catalog(valley).is_some() {
             let requires_complete = is_validated && self.expects_complete_snapshot(valley, round);
@@ -91,14 +100,17 @@ impl Replica {
         let unbuilt = catalog.get_newest().filter(|&newest| self.find_base_snapshot(valley) != Some(newest));
         let proposed = catalog.proposed.take().filter(|proposed| catalog.find_uncertified() != Some(proposed));
         let expected = unbuilt.cloned().or(proposed);
+        // Validators that have never signed it would not sign it later either. Without a proposal, none has been asked.
+        let is_outdated = |built: &SnapshotDescriptor| {
+            let age_rounds = built.scope.round.abs_diff(round);
+            age_rounds > MAX_PROPOSAL_AGE_ROUNDS
+                && find_interval(self, valley).is_some_and(|it| age_rounds > it * PROPOSAL_INTERVAL_ROUNDS)
+        };
         let scope = match &expected {
             Some(descriptor) => descriptor.scope.clone(),
-            None if is_validated => self.draft_snapshot_scope(valley, round).filter(|_| {
-                // Validators that have never signed it would not sign it later either.
-                catalog
-                    .find_uncertified()
-                    .is_none_or(|built| built.scope.round.abs_diff(round) > MAX_PROPOSAL_AGE_ROUNDS)
-            })?,
+            None if is_validated && catalog.find_uncertified().is_none_or(is_outdated) => {
+                self.draft_snapshot_scope(valley, round)?
+            }
             None => return None,
         };
         Some(Job::Build(SnapshotBuilder::new(valley, &scope, self)?.into(), expected))

@@ -17,7 +17,7 @@ pub const SNAPSHOT_INTERVAL_ROUNDS: u32 = 70;
 /// A snapshot that is dated this far ahead is *misdated*: wrong clocks have certified it. The next one is due at once.
 pub(super) const MIN_MISDATING_ROUNDS: u32 = 2 * SNAPSHOT_INTERVAL_ROUNDS;
 /// Validators that hold other records than the proposer cannot sign a new snapshot. That must not cost every round.
-const PROPOSAL_INTERVAL_ROUNDS: u32 = 4;
+pub(super) const PROPOSAL_INTERVAL_ROUNDS: u32 = 4;
 /// What a new charger would otherwise fetch.
 const ENTRY_BYTES: u64 = 8;
 const RECORD_BYTES: u64 = 64;
