@@ -49,6 +49,7 @@ One file per design decision, by area: the problem, every option with its number
 - [Bytes per session](decisions/gossip/log-encoding.md)
 - [Fewer bytes per session, record, head and statement](decisions/gossip/fewer-bytes.md)
 - [Entropy coding of entries, top-ups and statements](decisions/gossip/entropy-coding.md)
+- [Statements coded against those that both ends hold](decisions/gossip/statement-dictionary.md)
 - [Office records in runs](decisions/gossip/record-runs.md)
 - [A format that can grow](decisions/gossip/format-growth.md)
 - [Ledger format 5 and wire version 5](decisions/gossip/format-5.md)

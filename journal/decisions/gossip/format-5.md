@@ -11,6 +11,7 @@ Release 0.6.0 has one new ledger format and one new wire version. [The protocol]
 | Wire | `PricedPayment` | The same |
 | Wire | Bit 1 of a summary's flags, which was a `bool`, and the lists in columns of bits | [Dense summaries](dense-summaries.md) |
 | Wire | `ReceiptCommitments` | Conflicting receipts whose entries are withheld |
+| Wire | `CodedStatement` with a first byte of 16 to 23 | [The dictionary coding](statement-dictionary.md) |
 | Wire | Extensions 4 and 5 of a summary, in every version: earlier releases skip them | Overloaded chargers; accusations that wait for entries |
 | Wire | Extensions 6 and 10 of a summary, likewise | [Downloads by destination](download-destination.md) |
 | Ledger | The record `WaiveTerminalHead` | [Ratification beyond a cited head](../../bugs/0.6.0/cited-head-blocks-ratification.md) |

@@ -45,6 +45,12 @@ impl NumberCode {
     }
 }
 
+/// Returns the width of the short codes for an index below the positive `count`, and their number.
+#[inline(always)]
+fn split_index_code(count: u32) -> (u32, u32) {
+    (count.ilog2(), (1 << count.ilog2()) - (count - (1 << count.ilog2())))
+}
+
 pub(crate) const MAX_WORD_BITS: u32 = u64::BITS - u8::BITS;
 
 #[derive(Default)]
@@ -133,6 +139,16 @@ impl BitWriter {
         let (first, width) = code.get_class(class);
         self.write_unary(class);
         self.write_bits(value - first as u32, width);
+    }
+
+    /// Writes an `index` below `count`, which is at most `2^31`, in the truncated binary code.
+    #[inline(always)]
+    pub fn write_index(&mut self, index: u32, count: u32) {
+        let (width, short_count) = split_index_code(count);
+        // With `width` bits, the first `short_count` values stand for themselves, and each other for two indexes.
+        let (is_long, sum) = (index >= short_count, index + short_count);
+        let code = if is_long { sum >> 1 | (sum & 1) << width } else { index };
+        self.write_bits(code, width + u32::from(is_long));
     }
 
     /// Pads the last byte with zeros.
@@ -233,6 +249,15 @@ impl<'a> BitReader<'a> {
     pub fn read_mask(&mut self, width: u32) -> Result<u64, DecodeError> {
         let low = self.read_bits(width.min(u32::BITS))?;
         Ok(u64::from(low) | u64::from(self.read_bits(width.saturating_sub(u32::BITS))?) << u32::BITS)
+    }
+
+    /// The inverse of [`BitWriter::write_index`]. No index is below a `count` of 0.
+    #[inline(always)]
+    pub fn read_index(&mut self, count: u32) -> Result<u32, DecodeError> {
+        require_range(count > 0, "index_count", count)?;
+        let (width, short_count) = split_index_code(count);
+        let code = self.read_bits(width)?;
+        Ok(if code < short_count { code } else { (code << 1 | self.read_bits(1)?) - short_count })
     }
 
     #[inline(always)]

@@ -117,8 +117,9 @@ pub use segment::{AuthorizationHash, BLOCK_LENGTH, Head, Segment};
 pub use segment_wire::{SegmentReader, SegmentWriter, WireSegment};
 pub use signature_batch::BatchVerifier;
 pub use statement::{
-    Claim, Claims, ExplicitClaim, FlightRecorder, LogClaims, MAX_SECTION_LOG_COUNT, ReceivedStatement, Scope, Section,
-    SectionDraft, Statement, StatementBatch, StatementDecoder, StatementDraft, StatementEncoder, VotePhase,
+    Claim, Claims, DictionaryEncoder, ExplicitClaim, FindStatement, FlightDecoder, FlightRecorder, LogClaims,
+    MAX_FLIGHT_REFERENCE_COUNT, MAX_SECTION_LOG_COUNT, ReceivedStatement, Scope, Section, SectionDraft, Statement,
+    StatementBatch, StatementDecoder, StatementDraft, StatementEncoder, VotePhase,
 };
 pub use stream_item::estimate_authorizations_item;
 pub use tariff::{

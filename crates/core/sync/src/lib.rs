@@ -21,6 +21,7 @@ mod checkpoints;
 mod decision_proofs;
 mod dense_summary;
 mod evidence;
+mod flight_writer;
 mod history;
 mod key_pages;
 mod link;

@@ -11,7 +11,7 @@ mod next_release;
 mod tamper;
 
 use cowbridge_protocol::codec::{Reader, append_encoding, encode};
-use cowbridge_protocol::{DecodeError, Hash, StatementDecoder, VerifyError};
+use cowbridge_protocol::{DecodeError, FlightDecoder, Hash, VerifyError};
 
 use crate::dense_summary::DENSE_SUMMARY_WIRE_VERSION;
 use crate::{Greeting, Item, Message, Traffic, VersionMismatch, WireVersions};
@@ -79,7 +79,7 @@ pub struct Link {
     received_plaintext: Buffer,
     unsealed_plaintext: Vec<u8>,
     output: Vec<u8>,
-    statement_decoder: StatementDecoder,
+    statement_decoder: FlightDecoder,
     pub sent: Traffic,
     pub received: Traffic,
     #[cfg(feature = "tamper")]
@@ -152,7 +152,7 @@ impl Link {
             received_plaintext: Buffer::default(),
             unsealed_plaintext: Vec::with_capacity(2 * FRAME_PLAINTEXT_BYTES),
             output: Vec::new(),
-            statement_decoder: StatementDecoder::default(),
+            statement_decoder: FlightDecoder::default(),
             sent: Traffic::default(),
             received: Traffic::default(),
             #[cfg(feature = "tamper")]
@@ -245,10 +245,14 @@ impl Link {
     }
 
     /// Returns the next complete message. It skips what a later release has added: messages of an unknown kind, and
-    /// bytes after the last known field.
+    /// bytes after the last known field. It also skips a flight with references, because a link holds no statements.
     pub fn receive(&mut self) -> Result<Option<Message>, ContactError> {
-        let message = self.receive_coded()?;
-        Ok(message.map(|message| message.expand_statement(&mut self.statement_decoder)).transpose()?)
+        while let Some(message) = self.receive_coded()? {
+            if let Some(message) = message.expand_statement(&mut self.statement_decoder)? {
+                return Ok(Some(message));
+            }
+        }
+        Ok(None)
     }
 
     /// Like [`Self::receive`], but returns a coded statement as it was sent. A caller must use only one of the two.

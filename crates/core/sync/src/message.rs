@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use cowbridge_protocol::{
-    ChargerId, DecodeError, Evidence, Hash, Receipt, ReceiptCommitment, Record, RecordRun, ReleasePiece, Signable,
-    Signature, Signed, SingleUsePayment, StatementDecoder, TransferOrder,
+    ChargerId, DecodeError, Evidence, FlightDecoder, Hash, Receipt, ReceiptCommitment, Record, RecordRun, ReleasePiece,
+    Signable, Signature, Signed, SingleUsePayment, TransferOrder,
 };
 use serde::{Deserialize, Serialize};
 
@@ -156,12 +156,11 @@ impl Message {
         self.into()
     }
 
-    /// Turns a `CodedStatement` into the `Statement` that it stands for.
-    pub(crate) fn expand_statement(self, decoder: &mut StatementDecoder) -> Result<Self, DecodeError> {
-        match self {
-            Self::CodedStatement(coding) => decoder.decode_statement(&coding).map(Self::Statement),
-            message => Ok(message),
-        }
+    /// Turns a `CodedStatement` into the `Statement` that it stands for, unless its flight has references.
+    pub(crate) fn expand_statement(self, decoder: &mut FlightDecoder) -> Result<Option<Self>, DecodeError> {
+        let Self::CodedStatement(coding) = self else { return Ok(Some(self)) };
+        let statement = decoder.decode_statement(&coding, &|_, _| None)?;
+        Ok(statement.map(|statement| Self::Statement(statement.as_bytes().to_vec())))
     }
 
     /// Returns whether a phone sends this message during the sale.

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use cowbridge_ledger::Chain;
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
-    ChargerId, Directory, Evidence, FlightRecorder, ReceiptCommitment, Record, RecordNumber, RecordRun, Segment,
-    SegmentWriter, Signature, Signed, Statement, StatementEncoder, WireSegment,
+    ChargerId, Directory, Evidence, ReceiptCommitment, Record, RecordNumber, RecordRun, Segment, SegmentWriter,
+    Signature, Signed, WireSegment,
 };
 
 use crate::evidence::COMMITMENT_WIRE_VERSION;
+use crate::flight_writer::StatementCoding;
 use crate::policy::Share;
 use crate::{
     DEFAULT_WINDOW_BYTES, Link, MAX_RELAYED_COMMITMENT_COUNT, Message, Piece, RecordSet, Salt, list_public_numbers,
@@ -22,9 +23,11 @@ use crate::{
 const BATCH_BYTES: usize = 32 * 1_024;
 /// Upper bound on a message's length prefix, tag and item count.
 const ENVELOPE_BYTES: usize = 8;
-/// The dense coding of statements costs CPU time, so it applies only to a contact that may fill its window: one whose
+/// The shorter codings of statements cost CPU time, so they apply only to a contact that may fill its window: one whose
 /// window is short, or that has used a quarter of the default one.
 const MAX_DENSE_REMAINING_BYTES: usize = crate::DEFAULT_WINDOW_BYTES as usize / 4 * 3;
+/// The first wire version with the dictionary coding of statements.
+const DICTIONARY_WIRE_VERSION: u32 = 5;
 
 /// One end's turn to send updates. Call [`Sender::finish`] at its end.
 pub struct Sender<'a> {
@@ -105,21 +108,20 @@ impl<'a> Sender<'a> {
         if is_sent { selected } else { Vec::new() }
     }
 
-    /// Sends `statement`. Returns false if it does not fit.
-    pub(crate) fn send_statement<'s>(
-        &mut self,
-        encoder: &mut StatementEncoder<'s>,
-        recorder: &mut FlightRecorder,
-        statement: &'s Arc<Statement>,
-    ) -> bool {
-        let is_dense = self.link.count_remaining_bytes() < MAX_DENSE_REMAINING_BYTES;
-        self.send_message(&match encoder.encode_with_density(statement, is_dense) {
-            Some(coding) => {
-                recorder.record_coding(statement, &coding);
-                Message::CodedStatement(coding)
-            }
-            None => Message::Statement(statement.as_bytes().to_vec()),
-        })
+    pub(crate) fn select_statement_coding(&self) -> StatementCoding {
+        if self.link.count_remaining_bytes() >= MAX_DENSE_REMAINING_BYTES {
+            return StatementCoding::Plain;
+        }
+        // Held statements are decoded again at this end, which cannot resolve references.
+        #[cfg(feature = "tamper")]
+        if self.link.is_output_held() {
+            return StatementCoding::Dense;
+        }
+        if self.get_wire_version() >= Some(DICTIONARY_WIRE_VERSION) {
+            StatementCoding::Dictionary
+        } else {
+            StatementCoding::Dense
+        }
     }
 
     /// Sends `piece` from `chain` until it ends, has a gap, no longer fits or has taken `max_bytes`. Returns the length

@@ -297,6 +297,18 @@ impl StatementCache {
         self.plan_ranked_flight(positions, salt, window_bytes, compute_rank)
     }
 
+    /// Lists the statements of usual size that a peer with `positions` holds too, each with the age of the interest in it.
+    pub fn list_common_statements(&self, positions: &[StatementPosition], salt: &Salt) -> Vec<(u16, &Arc<Statement>)> {
+        let find_common = |(hint, position): (usize, &StatementPosition)| {
+            let statement = self.slots[self.find_hinted_index(position, hint)?].statement.as_ref()?;
+            let is_common = statement.counter == position.counter
+                && compute_fingerprint(statement, salt) == position.fingerprint
+                && statement.estimate_coded_bytes() <= GUARANTEED_STATEMENT_BYTES;
+            is_common.then_some((position.interest_age_hours, statement))
+        };
+        positions.iter().enumerate().filter_map(find_common).collect()
+    }
+
     /// `compute_rank` takes the lead, the statement and its arrival time. The highest rank goes first.
     fn plan_ranked_flight(
         &self,

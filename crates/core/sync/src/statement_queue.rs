@@ -3,10 +3,9 @@
 
 use std::sync::Arc;
 
-use cowbridge_protocol::{
-    ChargerId, Directory, FlightRecorder, Statement, StatementEncoder, ValleyIndex, Valleys, VotePhase,
-};
+use cowbridge_protocol::{ChargerId, Directory, FlightRecorder, Statement, ValleyIndex, Valleys, VotePhase};
 
+use crate::flight_writer::FlightWriter;
 use crate::{CertifiedValleys, Sender};
 
 /// The statements of one flight, which share one coding however many other messages come between them.
@@ -17,8 +16,7 @@ pub struct StatementQueue<'s> {
     deferred: Vec<Option<(u32, &'s Arc<Statement>)>>,
     /// What statements may still take ahead of entries.
     budget_bytes: usize,
-    encoder: StatementEncoder<'s>,
-    recorder: FlightRecorder<'s>,
+    writer: FlightWriter<'s>,
 }
 
 impl<'s> StatementQueue<'s> {
@@ -28,14 +26,22 @@ impl<'s> StatementQueue<'s> {
             flight: flight.into_iter().map(Some).collect(),
             deferred: Vec::new(),
             budget_bytes,
-            encoder: StatementEncoder::default(),
-            recorder: FlightRecorder::default(),
+            writer: FlightWriter::default(),
         }
     }
 
     /// Spares a receiver that uses the cache of `directory` the decoding. Call it before the first statement is sent.
-    pub fn with_memo(self, directory: &'s Directory) -> Self {
-        Self { recorder: FlightRecorder::new(directory, self.estimate_bytes()), ..self }
+    pub fn with_memo(mut self, directory: &'s Directory) -> Self {
+        self.writer.recorder = FlightRecorder::new(directory, self.estimate_bytes());
+        self
+    }
+
+    /// Lets the flight refer to `common`, the result of
+    /// [`StatementCache::list_common_statements`](crate::StatementCache::list_common_statements). Call it once the flight
+    /// is complete, and before the first statement is sent.
+    pub fn with_references(mut self, common: Vec<(u16, &'s Arc<Statement>)>) -> Self {
+        self.writer.offer_references(common, self.flight.len() + self.deferred.len());
+        self
     }
 
     /// Leaves the statements that are superseded by `certified` to [`Self::send_rest`]. Idle validators sign one a day.
@@ -109,10 +115,7 @@ impl<'s> StatementQueue<'s> {
             if let Some((_, statement)) = self.flight[index].filter(|&(lead, statement)| is_selected(lead, statement)) {
                 self.flight.get(index + 1).into_iter().flatten().for_each(|(_, next)| next.prefetch_sections());
                 let remaining_bytes = sender.count_remaining_bytes();
-                if !sender.send_statement(&mut self.encoder, &mut self.recorder, statement) {
-                    // Later codings must not refer to this one. The peer's decoder serves a new encoder too.
-                    self.encoder = StatementEncoder::default();
-                    self.recorder.end_flight();
+                if !self.writer.send_statement(sender, statement) {
                     return;
                 }
                 let byte_count = remaining_bytes.saturating_sub(sender.count_remaining_bytes());

@@ -227,7 +227,8 @@ impl PhoneGossip {
             }
             (Phase::Download, Message::Statement(bytes)) => self.unverified_statements.push(bytes),
             (Phase::Download, Message::CodedStatement(coding)) => {
-                self.unverified_statements.push_coding(&coding, &phone.region.directory)?
+                let find_statement = |signer, scope| phone.relay.statements.get_statement(signer, scope).cloned();
+                self.unverified_statements.push_coding(&coding, &phone.region.directory, &find_statement)?
             }
             (Phase::Download, Message::Records(runs)) => {
                 self.invalid_signature_count += phone.receive_record_runs(runs)?

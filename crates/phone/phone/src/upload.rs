@@ -130,7 +130,12 @@ impl Relay {
             None => Vec::new(),
         };
         let flight = self.statements.select_statement_batch(&positions, salt, window_bytes);
-        let mut statements = StatementQueue::new(flight, sender.allot_bytes(policy.statements)).with_memo(directory);
+        let mut common = self.statements.list_common_statements(&summary.statements, salt);
+        // Any commit since the summary may have replaced the charger's own statement.
+        common.retain(|(_, statement)| Some(statement.signer) != charger);
+        let mut statements = StatementQueue::new(flight, sender.allot_bytes(policy.statements))
+            .with_references(common.clone())
+            .with_memo(directory);
         let certified = CertifiedValleys::new(&self.checkpoints.cache, summary.checkpoints.as_deref(), directory);
         if summary.is_low_traffic || summary.lag_entry_count > 0 {
             statements.defer_superseded(&certified);
@@ -209,7 +214,10 @@ impl Relay {
         }
         if let Some(share) = policy.distant_statements {
             let flight = self.statements.select_statement_batch(&distant_positions, salt, window_bytes);
-            StatementQueue::new(flight, sender.allot_bytes(share)).send_budgeted(&mut sender);
+            StatementQueue::new(flight, sender.allot_bytes(share))
+                .with_references(common)
+                .with_memo(directory)
+                .send_budgeted(&mut sender);
         }
         self.snapshots.answer_requests(&mut sender, recipient, &self.checkpoints.cache, time);
         sender.finish();

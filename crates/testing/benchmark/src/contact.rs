@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use cowbridge_harness::derive_key;
 use cowbridge_phone::{Phone, PhoneContact};
-use cowbridge_protocol::{Claim, StatementDecoder};
+use cowbridge_protocol::{Claim, FlightDecoder};
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Link, LinkBinding, Message, Peer};
 use cpu_time::ThreadTime;
 
@@ -29,7 +29,7 @@ pub struct Sample {
 fn forward_messages(world: &World, bytes: &[u8], [input, output]: [&mut Link; 2], load: &mut Load) -> Result<Vec<u8>> {
     load.byte_count += bytes.len() as f64;
     input.push(bytes)?;
-    let mut decoder = StatementDecoder::default();
+    let mut decoder = FlightDecoder::default();
     while let Some(mut message) = input.receive_coded()? {
         let sign_binding = |party, index| {
             let handshake_hash = *output.get_handshake_hash().expect("messages follow the handshake");
@@ -40,7 +40,11 @@ fn forward_messages(world: &World, bytes: &[u8], [input, output]: [&mut Link; 2]
             Message::Hello(hello) => hello.signature = sign_binding("charger", MEASURED_CHARGER.0),
             Message::Customer(customer) => customer.signature = sign_binding("driver", customer.driver.0),
             Message::CodedStatement(coding) => {
-                load.add_message(&Message::Statement(decoder.decode_statement(coding)?))?
+                // A statement of a flight with references counts at its coded size, which only lowers the limit.
+                let statement = decoder.decode_statement(coding, &|_, _| None)?;
+                load.add_message(&Message::Statement(
+                    statement.as_ref().map_or(&coding[..], |it| it.as_bytes()).to_vec(),
+                ))?
             }
             message => load.add_message(message)?,
         }

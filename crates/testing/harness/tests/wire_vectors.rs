@@ -33,7 +33,7 @@ impl Vectors {
         self.0.push(json!({ "name": name, "input": format!("{input:?}"), "hex": hex::encode(bytes) }));
     }
 
-    fn add_statement(&mut self, name: &str, input: &str, statement: &Statement) {
+    fn add_statement(&mut self, name: &str, input: &str, statement: &Arc<Statement>) {
         self.add_vector(name, input, statement.as_bytes());
         if statement.is_version_3 {
             let coding = StatementEncoder::default().encode_with_density(statement, true).unwrap();
@@ -43,6 +43,12 @@ impl Vectors {
         for position in ["first in a flight", "repeated in that flight"] {
             let coding = encoder.encode_statement(statement).unwrap();
             self.add_message(&format!("the statement above, {position}"), Message::CodedStatement(coding));
+        }
+        for (references, name) in [(Vec::new(), "no reference"), (vec![statement.clone()], "itself as the reference")] {
+            if let Some(coding) = DictionaryEncoder::new(references).encode_statement(statement) {
+                let name = format!("the statement above, in the dictionary coding with {name}");
+                self.add_message(&name, Message::CodedStatement(coding));
+            }
         }
     }
 

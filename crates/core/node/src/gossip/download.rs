@@ -169,6 +169,7 @@ impl GossipView<'_> {
         time: i64,
     ) -> StatementQueue<'_> {
         let (cache, directory) = (self.consensus.get_statements(), self.replica.get_directory());
+        let common = cache.list_common_statements(&signers, salt);
         let distant = policy.distant_statements.map(|share| {
             let mut positions = StatementPosition::extract_distant_signers(&mut signers);
             cache.remove_repeated_claims(&mut positions);
@@ -183,7 +184,7 @@ impl GossipView<'_> {
         if let Some((flight, share)) = distant {
             queue.append_flight(flight, share.scale_bytes(window_bytes));
         }
-        queue.with_memo(directory)
+        queue.with_references(common).with_memo(directory)
     }
 
     /// Returns where the own log starts for a phone that holds none of it, if the unaccepted entries

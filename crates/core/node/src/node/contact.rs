@@ -246,7 +246,11 @@ impl Contact {
                     None
                 }
                 Ok(Some(Message::CodedStatement(coding))) if is_uploading => {
-                    batch.push_coding(&coding, node.replica.get_directory()).err().map(|error| Err(error.into()))
+                    let find_statement = |signer, scope| node.get_statements().get_statement(signer, scope).cloned();
+                    batch
+                        .push_coding(&coding, node.replica.get_directory(), &find_statement)
+                        .err()
+                        .map(|error| Err(error.into()))
                 }
                 other => Some(other),
             };

@@ -18,7 +18,7 @@ const HEADER_REFERENCE_BITS: u32 = 8;
 const FRONTIER_REFERENCE_BITS: u32 = 6;
 const HASH_REFERENCE_BITS: u32 = 8;
 /// A statement is at most this many times as long as its coding, which bounds the work that a peer's bytes can cause.
-const MAX_EXPANSION: usize = 32;
+pub(super) const MAX_EXPANSION: usize = 32;
 
 /// A frontier starts with two flags: whether any length is above its reference, and whether any is below.
 const HAS_INCREASE: u32 = 1;
@@ -88,7 +88,7 @@ fn expand_preamble((signer, counter, short_salt, section_count): ShortPreamble, 
 }
 
 /// Writes the preamble into the empty `bytes`. Returns whether it is a short one.
-fn write_preamble(statement: &Statement, bytes: &mut Vec<u8>) -> bool {
+pub(super) fn write_preamble(statement: &Statement, bytes: &mut Vec<u8>) -> bool {
     let short_salt = *statement.salt.first_chunk().expect("a salt is longer than a short one");
     let short = (statement.signer, statement.counter, short_salt, statement.sections.len() as u32);
     append_encoding(bytes, &expand_preamble(short, statement.scope as u8));
@@ -104,7 +104,11 @@ fn write_preamble(statement: &Statement, bytes: &mut Vec<u8>) -> bool {
 }
 
 /// Appends the signed bytes of the preamble to the empty `output`.
-fn read_preamble(short_scope: Option<u8>, bytes: &mut Reader, output: &mut Vec<u8>) -> Result<Preamble, DecodeError> {
+pub(super) fn read_preamble(
+    short_scope: Option<u8>,
+    bytes: &mut Reader,
+    output: &mut Vec<u8>,
+) -> Result<Preamble, DecodeError> {
     if let Some(scope) = short_scope {
         append_encoding(output, &expand_preamble(bytes.read_value()?, scope));
         return Preamble::read(&mut Reader::new(output));
@@ -114,7 +118,7 @@ fn read_preamble(short_scope: Option<u8>, bytes: &mut Reader, output: &mut Vec<u
     Ok(preamble)
 }
 
-fn write_header(header: &[u8], is_version_3: bool, bytes: &mut Vec<u8>, bits: &mut BitWriter) {
+pub(super) fn write_header(header: &[u8], is_version_3: bool, bytes: &mut Vec<u8>, bits: &mut BitWriter) {
     bytes.write_varint(header.len() as u32);
     let numbers = header.iter().map(|byte| u32::from(byte.rotate_right(1)));
     // Plans count a header at its signed size, so its coding must not be longer.
@@ -129,7 +133,11 @@ fn write_header(header: &[u8], is_version_3: bool, bytes: &mut Vec<u8>, bits: &m
     }
 }
 
-fn read_header(is_version_3: bool, bytes: &mut Reader, bits: &mut BitReader) -> Result<Vec<u8>, DecodeError> {
+pub(super) fn read_header(
+    is_version_3: bool,
+    bytes: &mut Reader,
+    bits: &mut BitReader,
+) -> Result<Vec<u8>, DecodeError> {
     let length = bytes.read_bounded("header_bytes", u16::MAX.into())?;
     match is_version_3 && bits.read_flag()? {
         true => (0..length).map(|_| Ok((bits.read_number(HEADER_BYTE)? as u8).rotate_left(1))).collect(),
@@ -146,11 +154,11 @@ fn select_reference_bits(frontier_count: usize, is_dense: bool) -> u32 {
 
 /// Loops over a frontier take a constant multiple of this many lanes, and mask those beyond its end. The signature pads
 /// the last frontier of a statement.
-const CHUNK_LENGTH: usize = 16;
+pub(super) const CHUNK_LENGTH: usize = 16;
 const _: () = assert!(size_of::<[Length; CHUNK_LENGTH]>() <= SIGNATURE_BYTES);
 
 #[inline(always)]
-fn get_lanes<const N: usize>(padded_frontier: &[Length]) -> &[Length; N] {
+pub(super) fn get_lanes<const N: usize>(padded_frontier: &[Length]) -> &[Length; N] {
     padded_frontier.first_chunk().expect("N is the log count, rounded up to CHUNK_LENGTH")
 }
 
@@ -168,7 +176,7 @@ fn compute_nonzero_mask<const N: usize>(values: &[i32; N]) -> u64 {
 /// a frontier with both directions needs signs. In a dense coding, which has `ranges`, Rice codes usually follow the
 /// directions instead. Returns whether any log differs.
 #[inline(always)]
-fn write_differences<const N: usize>(
+pub(super) fn write_differences<const N: usize>(
     bits: &mut BitWriter,
     differences: &[i32; N],
     log_count: usize,
@@ -203,7 +211,7 @@ fn write_differences<const N: usize>(
 
 /// The inverse of [`write_differences`]. `frontier` starts as the reference.
 #[multiversion::multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt"))]
-fn apply_differences(
+pub(super) fn apply_differences(
     reader: &mut BitReader,
     frontier: &mut [Length],
     ranges: Option<&LengthRanges>,

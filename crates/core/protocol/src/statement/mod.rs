@@ -5,10 +5,13 @@
 //! count them once it holds those logs that far. Logs that would hold their section back are listed singly, with full
 //! hashes.
 
+mod dictionary_flight;
 mod draft;
 mod flight;
+mod flight_decoder;
 mod flight_memo;
 mod header;
+mod known_statements;
 mod rice;
 mod section;
 mod v1;
@@ -19,10 +22,11 @@ use std::sync::Arc;
 pub use cowbridge_fba::VotePhase;
 use serde::{Deserialize, Serialize};
 
+pub use self::dictionary_flight::{DictionaryEncoder, FindStatement, MAX_FLIGHT_REFERENCE_COUNT};
 pub use self::draft::{LogClaims, SectionDraft, StatementDraft};
 pub use self::flight::{StatementDecoder, StatementEncoder};
 pub(crate) use self::flight_memo::FlightMemo;
-pub use self::flight_memo::FlightRecorder;
+pub use self::flight_memo::{FlightDecoder, FlightRecorder};
 pub use self::section::Section;
 use self::section::SectionLayout;
 pub use self::verification::{ReceivedStatement, StatementBatch};

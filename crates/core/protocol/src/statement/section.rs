@@ -113,6 +113,22 @@ impl Masks {
         Ok(Self { stopped: read_mask()?, explicit: read_mask()?, sealed: if is_version_3 { read_mask()? } else { 0 } })
     }
 
+    /// Lists the index of the log and the length of each explicit claim in `frontiers`, in the order of their hashes.
+    pub fn list_explicit_lengths(
+        self,
+        phases: VotePhases,
+        frontiers: &[Length],
+        log_count: usize,
+    ) -> impl Iterator<Item = (usize, u32)> {
+        let find_length = move |index: usize, phase| {
+            let backed = frontiers[phases.find_frontier_index(phase) * log_count + index];
+            select_length(phase, u32::from_le_bytes(frontiers[index]), u32::from_le_bytes(backed))
+        };
+        let indexes = list_indexes(self.explicit).take_while(move |&index| index < log_count);
+        let lengths = indexes.flat_map(move |index| VotePhase::ALL.map(|phase| (index, find_length(index, phase))));
+        lengths.filter(|&(_, length)| length > 0)
+    }
+
     /// Returns the number of hashes of explicit claims, and the phases with a digest, that follow `frontiers`.
     #[inline]
     pub fn count_commitments(
@@ -375,6 +391,11 @@ impl<'a> Section<'a> {
     #[inline]
     fn get_frontier(self, phase: VotePhase) -> &'a [Length] {
         &self.get_padded_frontier(self.layout.phases.find_frontier_index(phase))[..self.layout.logs.len()]
+    }
+
+    /// Returns where the frontier at `index` starts in the bytes of the statement.
+    pub(super) fn get_frontier_offset(self, index: usize) -> u32 {
+        self.layout.frontiers_offset + (index * self.layout.logs.len() * size_of::<Length>()) as u32
     }
 
     /// Returns the frontier at `index`, followed by the rest of the statement, which includes its signature.

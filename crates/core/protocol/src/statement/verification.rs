@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use super::flight_memo::MemoizedDecoder;
-use super::{Body, MAX_STATEMENT_BYTES, compute_body_digest, v1};
+use super::{Body, FindStatement, FlightDecoder, MAX_STATEMENT_BYTES, compute_body_digest, v1};
 use crate::codec::{Reader, require_range};
 use crate::{ChargerId, DecodeError, Directory, PublicKey, Signature, Statement, VerifyError, prefetch_slice};
 
@@ -34,7 +33,7 @@ impl ReceivedStatement {
 /// The statements of one contact that wait for [`Statement::verify_all`].
 #[derive(Default)]
 pub struct StatementBatch {
-    decoder: MemoizedDecoder,
+    decoder: FlightDecoder,
     encodings: Vec<ReceivedStatement>,
     byte_count: usize,
 }
@@ -45,11 +44,18 @@ impl StatementBatch {
         self.encodings.push(ReceivedStatement::Bytes(bytes));
     }
 
-    /// Takes the contact's next coded statement. An error must end the contact.
-    pub fn push_coding(&mut self, coding: &[u8], directory: &Directory) -> Result<(), DecodeError> {
-        let encoding = self.decoder.decode_statement(coding, directory)?;
-        self.byte_count += encoding.as_bytes().len();
-        self.encodings.push(encoding);
+    /// Takes the contact's next coded statement. See [`FlightDecoder::decode_statement`].
+    pub fn push_coding(
+        &mut self,
+        coding: &[u8],
+        directory: &Directory,
+        find_statement: FindStatement,
+    ) -> Result<(), DecodeError> {
+        let memo = directory.cache.as_ref().map(|cache| &cache.flights);
+        if let Some(encoding) = self.decoder.decode_with_memo(coding, find_statement, memo)? {
+            self.byte_count += encoding.as_bytes().len();
+            self.encodings.push(encoding);
+        }
         Ok(())
     }
 

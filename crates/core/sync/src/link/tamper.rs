@@ -1,7 +1,7 @@
 //! Lets the testbed's tampered chargers and phones rewrite what an honest core is about to send. Compiled only with the
 //! `tamper` feature.
 
-use cowbridge_protocol::StatementDecoder;
+use cowbridge_protocol::FlightDecoder;
 use cowbridge_protocol::codec::decode;
 
 use super::{Buffer, Link, MESSAGE_HEADER_BYTES};
@@ -13,14 +13,18 @@ impl Link {
         self.is_output_held = true;
     }
 
+    pub(crate) fn is_output_held(&self) -> bool {
+        self.is_output_held
+    }
+
     /// Removes and returns the queued messages, with statements uncoded so that each stands alone.
     pub fn take_held_messages(&mut self) -> Vec<Message> {
         let mut buffer = Buffer { bytes: std::mem::take(&mut self.unsealed_plaintext), offset: 0 };
-        let (mut messages, mut decoder) = (Vec::new(), StatementDecoder::default());
+        let (mut messages, mut decoder) = (Vec::new(), FlightDecoder::default());
         while let Ok(Some(bytes)) = buffer.take_item::<MESSAGE_HEADER_BYTES>() {
             let message: Message = decode(bytes).expect("try_send encoded these bytes");
             self.sent.0[message.get_item() as usize] -= (MESSAGE_HEADER_BYTES + bytes.len()) as u64;
-            messages.push(message.expand_statement(&mut decoder).expect("the flight started in this turn"));
+            messages.extend(message.expand_statement(&mut decoder).expect("the flight started in this turn"));
         }
         messages
     }

@@ -11,9 +11,9 @@ use cowbridge_node::Identity;
 use cowbridge_office::{AccountKeys, ChargerLifecycle};
 use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{
-    Accusation, Allowance, Attestation, ChargerId, Claim, DriverId, Entry, Evidence, MAX_ENTRY_BYTES, Operation, Path,
-    PrivateRecord, Proof, Receipt, ReceiptTerms, Record, RecordContent, RecordRun, Segment, SegmentWriter,
-    TopUpRequest, VotePhase, WireCertificate,
+    Accusation, Allowance, Attestation, ChargerId, Claim, DictionaryEncoder, DriverId, Entry, Evidence,
+    MAX_ENTRY_BYTES, Operation, Path, PrivateRecord, Proof, Receipt, ReceiptTerms, Record, RecordContent, RecordRun,
+    Segment, SegmentWriter, TopUpRequest, VotePhase, WireCertificate,
 };
 use cowbridge_storage::MemoryDisk;
 use cowbridge_sync::{
@@ -226,11 +226,20 @@ impl Adversary {
     ) -> Vec<Message> {
         let sign = |&signer: &ChargerId| {
             let draft = UniformDraft { signer, counter: self.counter, quorum_set, claims, explicit_logs };
-            self.founding.sign_statement(&draft).as_bytes().to_vec()
+            self.founding.sign_statement(&draft)
         };
         let statements = Vec::from_iter(signers.iter().map(sign));
-        self.statements.extend_from_slice(&statements);
-        statements.into_iter().map(Message::Statement).collect()
+        self.statements.extend(statements.iter().map(|statement| statement.as_bytes().to_vec()));
+        if self.counter.is_multiple_of(2) {
+            return statements.iter().map(|statement| Message::Statement(statement.as_bytes().to_vec())).collect();
+        }
+        let mut encoder = DictionaryEncoder::new(Vec::new());
+        let encode_statement = |statement: &Arc<cowbridge_protocol::Statement>| {
+            let coding = encoder.encode_statement(statement).expect("the statement is of version 3");
+            encoder.confirm_statement(statement);
+            Message::CodedStatement(coding)
+        };
+        statements.iter().map(encode_statement).collect()
     }
 
     fn generate_certificate(&self, input: &mut Unstructured) -> Result<WireCertificate> {

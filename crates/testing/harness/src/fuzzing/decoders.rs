@@ -1,11 +1,14 @@
 //! Raw bytes into each decoder, and whatever decodes into the code that reads it next.
 
+use std::sync::Arc;
+
 use cowbridge_ledger::{Authorizations, Chain, Citations, LogState};
 use cowbridge_protocol::codec::decode;
 use cowbridge_protocol::{
-    Certificate, ChargerId, Claim, Entry, Evidence, FileDigest, Genesis, LedgerFormat, LedgerKey, PrivateRecord, Proof,
-    PublicRecord, SegmentReader, SegmentWriter, SnapshotDescriptor, Statement, StatementDecoder, StatementEncoder,
-    TopUpRequest, TransferList, VotePhase, WalletUpdate, decode_listed_items,
+    Certificate, ChargerId, Claim, DictionaryEncoder, Entry, Evidence, FileDigest, FlightDecoder, Genesis,
+    LedgerFormat, LedgerKey, PrivateRecord, Proof, PublicRecord, SegmentReader, SegmentWriter, SnapshotDescriptor,
+    Statement, StatementDecoder, StatementEncoder, TopUpRequest, TransferList, VotePhase, WalletUpdate,
+    decode_listed_items,
 };
 use cowbridge_storage::frames::read_frames;
 use cowbridge_sync::{
@@ -65,7 +68,19 @@ pub fn fuzz_statement(bytes: &[u8]) {
     assert!(Statement::verify(Founding::get_default().get_directory(), bytes).is_err());
     let mut decoder = StatementDecoder::default();
     _ = bytes.split(|&byte| byte == 0xff).try_for_each(|coding| decoder.decode_statement(coding).map(drop));
-    let Ok(statement) = Statement::decode(bytes) else { return };
+    let mut flight_decoder = FlightDecoder::default();
+    // The first flag byte starts a flight in the dictionary coding, without references.
+    _ = bytes.split(|&byte| byte == 0xff).enumerate().try_for_each(|(index, coding)| {
+        let flags: &[u8] = if index == 0 { &[22, 0] } else { &[20] };
+        flight_decoder.decode_statement(&[flags, coding].concat(), &|_, _| None).map(drop)
+    });
+    let Ok(statement) = Statement::decode(bytes).map(Arc::new) else { return };
+    for references in [Vec::new(), vec![statement.clone()]] {
+        if let Some(coding) = DictionaryEncoder::new(references).encode_statement(&statement) {
+            let decoded = flight_decoder.decode_statement(&coding, &|_, _| Some(statement.clone())).unwrap();
+            assert_eq!(decoded.as_ref().map(|decoded| decoded.as_bytes()), Some(bytes));
+        }
+    }
     let mut encoder = StatementEncoder::default();
     for is_dense in [true, false, true] {
         let coding = encoder.encode_with_density(&statement, is_dense).unwrap();

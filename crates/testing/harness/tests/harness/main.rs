@@ -103,6 +103,7 @@ mod sparse_traffic;
 mod split_validators;
 mod stalled_logs;
 mod state_machine;
+mod statement_dictionary;
 mod statement_flights;
 mod statements;
 mod stripped_backlogs;

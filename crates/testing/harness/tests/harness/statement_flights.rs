@@ -144,7 +144,7 @@ fn memoized_flights_decode_like_unknown_ones() {
         }
         let (mut batch, mut decoder, mut was_hit) = (StatementBatch::default(), StatementDecoder::default(), false);
         for coding in &codings {
-            let result = batch.push_coding(coding, &directory).map(|()| batch.take_encodings().remove(0));
+            let result = batch.push_coding(coding, &directory, &|_, _| None).map(|()| batch.take_encodings().remove(0));
             let (is_hit, expected) =
                 (matches!(result, Ok(ReceivedStatement::Shared(_))), decoder.decode_statement(coding));
             assert_eq!(result.map(|statement| statement.as_bytes().to_vec()), expected, "seed={seed}");
