@@ -41,8 +41,9 @@ The tests also read the changed tests. These are weaker than before, and still a
 - The swarm's `check_agreement` lets a charger that has pruned stop its replay at a pruned citation.
 - The lifecycle swarm's `has_excluded_branch` would have excused [the proof beyond the seal](../bugs/0.6.0/decision-proof-beyond-the-seal.md).
 - `check_requires_a_tampered_entry_from_the_first_half_of_the_drain` shows only an inconclusive run, and `credit_is_conserved_if_the_office_ends_behind` asserts only the first inconclusive check.
-- `concurrent_key_changes` no longer covers joint keys under format 4, and `host_change_positions` no honest slow clock.
-- One test of host rates expects the audit to list `host_rate` where it expected `wrong_rate`.
+- `concurrent_key_changes` no longer covers joint keys under format 4.
+
+The test of a reading's rates expects `wrong_rate` again, unless the office states exactly the booked rate. With that statement the audit still passes, and lists the amount as `host_rate`: no signed record shows which entries are whose.
 
 ## New seeds
 
@@ -60,5 +61,4 @@ After the last change to voting, 150 new seeds each of the main swarm and of thr
 - A correction of a charger's clock by under 90 days counts as elapsed time. A snapshot under ten weeks ahead is not replaced.
 - Without the file `last-time`, or through the buyer's own grant, one record of a fast office clock sets an unset clock's time.
 - A reverted build waits in its slot while a published file does not apply to the running build, which now lasts until the publication's end. Above an outdated package, a build that was reverted for crashing passes again, even if it is withdrawn.
-- The audit accepts a sale that is booked at the driver's signed date without listing it.
 - Seen once under load, and not traced: a wallet 39.6 kWh too low after 31 idle days, and eight refusals after twelve abandonments.

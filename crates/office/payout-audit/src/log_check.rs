@@ -198,7 +198,8 @@ impl<'c, 'a> LogCheck<'c, 'a> {
         close.map_or((&self.audit.books.base_rates, i64::MAX), |close| (&close.base_rates, close.close_time))
     }
 
-    /// Returns the signed entry of the session, after reporting each difference from it.
+    /// Returns the signed entry of the session, after reporting each difference from it. Its `start_time` is the booked
+    /// one of its two dates.
     fn compare_with_log(&mut self, session: &BookedSession) -> Option<Sale> {
         let &BookedSession { sequence, start_time, paid_wh, share_index: index, close, .. } = session;
         let scan = self.scan.filter(|scan| scan.start <= sequence)?;
@@ -208,13 +209,8 @@ impl<'c, 'a> LogCheck<'c, 'a> {
             }
             return None;
         };
-        if start_time != sale.start_time && start_time == sale.entry_time {
-            let signed_time = std::mem::replace(&mut sale.start_time, start_time);
-            self.add_entry(ItemKind::UnscheduledRate, index, sequence, || {
-                format!(
-                    "it is booked with the charger's start_time={start_time}, but the driver has signed {signed_time}"
-                )
-            });
+        if start_time == sale.other_time {
+            std::mem::swap(&mut sale.start_time, &mut sale.other_time);
         }
         let problem = match (close, sale.close) {
             _ if paid_wh != sale.paid_wh => {
@@ -334,6 +330,19 @@ impl<'c, 'a> LogCheck<'c, 'a> {
                 || format!("it is paid at the base rate {base_rate}, but the schedule gives {scheduled_rate}");
             *self.add_entry(ItemKind::UnscheduledRate, index, sequence, describe).get_or_insert(0) +=
                 i128::from(excess);
+        }
+        if let Some(Sale { rate_id, other_time, .. }) = sale.filter(|sale| sale.other_time != start_time) {
+            let [thousandths, other_thousandths] = [start_time, other_time].map(|time| {
+                let base_rate = find_scheduled_rate(rates, time.min(close_time));
+                i128::from(compute_host_earnings(debit_wh, &resolve_terms(rate_id, time), base_rate).payout_thousandths)
+            });
+            let describe = || {
+                format!(
+                    "the charger and the driver have signed start_time={start_time}, which is booked, and {other_time}"
+                )
+            };
+            *self.add_entry(ItemKind::OtherDate, index, sequence, describe).get_or_insert(0) +=
+                thousandths - other_thousandths;
         }
         if sale.is_some() {
             self.audit.report.verified_session_count += 1;

@@ -27,6 +27,7 @@ pub enum ItemKind {
     Handover,
     OtherHostSale,
     UnscheduledRate,
+    OtherDate,
     HostRate,
     CorrectedRate,
     Correction,

@@ -10,10 +10,10 @@ use cowbridge_protocol::{
 
 #[derive(Clone, Copy)]
 pub(crate) struct Sale {
-    /// The time that the driver has signed, or else `entry_time`.
+    /// The time that the driver has signed, or else the charger's.
     pub start_time: i64,
     /// By the charger's clock.
-    pub entry_time: i64,
+    pub other_time: i64,
     pub paid_wh: u32,
     pub rate_id: Option<RateId>,
     /// The sequence number of the close, and what it has returned.
@@ -97,7 +97,7 @@ impl<'a> LogScanner<'a> {
         }
         self.rates.push_entry(&self.entry);
         let minute = self.minute.wrapping_add_signed(self.entry.elapsed_minutes);
-        let [start_time, entry_time] = [self.rates.get_sale_minute(minute), minute]
+        let [start_time, other_time] = [self.rates.get_sale_minute(minute), minute]
             .map(|minute| directory.get_roster().start_time + 60 * i64::from(minute));
         for operation in &self.entry.operations {
             match *operation {
@@ -105,7 +105,7 @@ impl<'a> LogScanner<'a> {
                 | Operation::AdvancedPayment { amount_wh: paid_wh, .. }
                 | Operation::ExtendedPayment { amount_wh: paid_wh, .. } => {
                     let rate_id = self.rates.get_selected();
-                    self.scan.sales.insert(sequence, Sale { start_time, entry_time, paid_wh, rate_id, close: None });
+                    self.scan.sales.insert(sequence, Sale { start_time, other_time, paid_wh, rate_id, close: None });
                     self.open_sequences.push(sequence);
                 }
                 Operation::Close { session_index, returned_wh, .. } => {

@@ -16,6 +16,7 @@ use crate::host_changes::{
     build_positioned_import, close_period, create_cooperative, read_next_entry, resolve_doubt, set_host, set_host_at,
 };
 use crate::retirements::list_alarm_kinds;
+use crate::tariffs::buy_with_clock_error;
 
 /// Lets a phone buy at C5. The clocks of the charger and of the phone are behind by `lags_s`.
 pub fn plug_in_with_lags(cooperative: &mut Cooperative, phone: usize, requested_wh: u32, lags_s: [i64; 2]) {
@@ -33,6 +34,20 @@ pub fn plug_in_with_lags(cooperative: &mut Cooperative, phone: usize, requested_
     }
     phone.mark_outcome_seen(client.get_outcome()).unwrap();
     server.disconnect(charger, charger_time).unwrap();
+}
+
+/// Like [`plug_in_with_lags`] with a right phone. An honest charger shows its clock in the handshake.
+fn plug_in_at_slow_charger(
+    cooperative: &mut Cooperative,
+    phone: usize,
+    requested_wh: u32,
+    lag_s: i64,
+    is_honest: bool,
+) {
+    match is_honest {
+        true => _ = buy_with_clock_error(cooperative, phone, requested_wh, -lag_s),
+        false => plug_in_with_lags(cooperative, phone, requested_wh, [lag_s, 0]),
+    }
 }
 
 #[test]
@@ -58,7 +73,7 @@ fn wrong_clock_of_a_phone_moves_no_sale_to_another_host() {
 #[test]
 fn charger_with_a_slow_clock_earns_for_its_new_host() {
     const LAG_S: i64 = 14 * DAY_S;
-    for has_position in [true, false] {
+    for (has_position, is_honest) in [(true, true), (true, false), (false, true), (false, false)] {
         let mut cooperative = create_cooperative();
         cooperative.charge_car(0, 5, 10_000);
         cooperative.spread_updates();
@@ -70,30 +85,32 @@ fn charger_with_a_slow_clock_earns_for_its_new_host() {
             set_host(&cooperative, "Inn")
         }
         for _ in 0..3 {
-            plug_in_with_lags(&mut cooperative, 0, 1_000, [LAG_S, 0]);
-            (0..2).for_each(|_| plug_in_with_lags(&mut cooperative, 1, 0, [LAG_S, 0]));
+            plug_in_at_slow_charger(&mut cooperative, 0, 1_000, LAG_S, is_honest);
+            (0..2).for_each(|_| plug_in_at_slow_charger(&mut cooperative, 1, 0, LAG_S, is_honest));
             cooperative.spread_updates_among(0..5);
         }
         if !has_position {
             resolve_doubt(&cooperative, first_entry);
         }
-        assert_eq!(close_period(&cooperative), [300, 90], "has_position={has_position}");
+        assert_eq!(close_period(&cooperative), [300, 90], "has_position={has_position} is_honest={is_honest}");
     }
 }
 
 #[test]
 fn pending_sale_just_before_a_clock_falls_behind_is_paid_to_the_former_host() {
     const LAG_S: i64 = 14 * DAY_S;
-    let mut cooperative = create_cooperative();
-    cooperative.charge_car(0, 5, 10_000);
-    cooperative.advance_time(LAG_S / 2);
-    set_host(&cooperative, "Inn");
-    let first_entry = read_next_entry(&cooperative);
-    cooperative.advance_time(LAG_S / 2);
-    (0..6).for_each(|_| plug_in_with_lags(&mut cooperative, 1, 0, [LAG_S, 0]));
-    cooperative.spread_updates_among(0..5);
-    resolve_doubt(&cooperative, first_entry);
-    assert_eq!(close_period(&cooperative), [300, 0]);
+    for is_honest in [true, false] {
+        let mut cooperative = create_cooperative();
+        cooperative.charge_car(0, 5, 10_000);
+        cooperative.advance_time(LAG_S / 2);
+        set_host(&cooperative, "Inn");
+        let first_entry = read_next_entry(&cooperative);
+        cooperative.advance_time(LAG_S / 2);
+        (0..6).for_each(|_| plug_in_at_slow_charger(&mut cooperative, 1, 0, LAG_S, is_honest));
+        cooperative.spread_updates_among(0..5);
+        resolve_doubt(&cooperative, first_entry);
+        assert_eq!(close_period(&cooperative), [300, 0], "is_honest={is_honest}");
+    }
 }
 
 /// Both sales are in the minute of the import, and become final an hour later.
@@ -162,12 +179,15 @@ fn position_also_ends_earlier_tenures_without_one() {
 
 #[test]
 fn misdated_sale_withholds_the_payout_until_the_treasurer_decides() {
-    for (lag_s, is_misdated) in [(DAY_S / 2, false), (-DAY_S / 2, false), (30 * DAY_S, true), (-30 * DAY_S, true)] {
+    let lags_s = [DAY_S / 2, -DAY_S / 2, 30 * DAY_S, -30 * DAY_S];
+    for (lag_s, is_honest) in lags_s.into_iter().flat_map(|lag_s| [(lag_s, true), (lag_s, false)]) {
+        // A wallet that sees the error signs the right date.
+        let is_misdated = lag_s.abs() > DAY_S && !is_honest;
         let mut cooperative = create_cooperative();
         cooperative.charge_car(0, 5, 1_000);
         cooperative.advance_time(40 * DAY_S);
         cooperative.buy_credit(0, ChargerId(5), "B", "4.00");
-        plug_in_with_lags(&mut cooperative, 0, 9_000, [lag_s, 0]);
+        plug_in_at_slow_charger(&mut cooperative, 0, 9_000, lag_s, is_honest);
         cooperative.plug_in(0, 0, 0);
         cooperative.spread_updates_among(0..5);
         let has_alarm = |cooperative: &_| list_alarm_kinds(cooperative).contains(&"misdated_sales".into());

@@ -12,7 +12,7 @@ use cowbridge_payout_audit::ItemKind;
 use cowbridge_treasury::DAY_S;
 
 use crate::cooperative::{Cooperative, build_file, build_price};
-use crate::host_changes::{correct_host, read_next_entry, set_host, set_host_at};
+use crate::host_changes::{correct_host, execute_sql, read_next_entry, set_host, set_host_at};
 use crate::payout_audit::{assert_audits_pass, audit_at_charger, export_host_file, list_kinds};
 use crate::retirements::schedule_retirement;
 use crate::tariffs::{
@@ -225,6 +225,13 @@ fn close_has_the_rates_of_a_reading_and_the_audit_lists_them() {
     assert_eq!((item.entry_count, item.amount_minor), (1, Some(20)));
     cooperative.spread_updates();
     assert_audits_pass(&cooperative);
+    // Only the office's statement of exactly the booked rate makes the difference an assertion.
+    for sql in ["UPDATE stated_host_rates SET payout_minor_per_kwh = 21", "DELETE FROM stated_host_rates"] {
+        execute_sql(&cooperative, sql);
+        let report = audit_at_charger(&cooperative, &export_host_file(&cooperative, "Member host 1"), &[]);
+        let wrong_rate = report.discrepancies.iter().find(|item| item.kind == ItemKind::WrongRate);
+        assert_eq!(wrong_rate.map(|it| &it.entries), Some(&item.entries), "{sql}");
+    }
 }
 
 #[test]

@@ -2,11 +2,13 @@
 
 use cowbridge_office_service::health::GetHealth;
 use cowbridge_office_service::money::CorrectPayout;
+use cowbridge_payout_audit::ItemKind;
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::{Correction, DAY_S};
 
 use crate::cooperative::{Cooperative, build_price};
 use crate::host_changes::{close_period, create_cooperative, set_host, set_host_at};
+use crate::payout_audit::{audit_at_charger, export_host_file};
 use crate::retirements::list_alarm_kinds;
 use crate::tariffs::{
     HOUR_S, build_host_rate, build_tariff, buy_with_clock_error, buy_with_clock_errors, create_priced_cooperative,
@@ -266,4 +268,24 @@ fn amount_of_an_alarm_that_a_close_has_outdated_is_refused() {
     cooperative.assert_refusal(build_sales_decision("C5", &reference, 50), "max_minor=20");
     decide_sales(&cooperative, sequence, 20);
     assert_eq!(close_period(&cooperative), [140, 0]);
+}
+
+/// The payout falls from 0.30 to 0.10 three days before the sale. Only the second cooperative cites a later grant.
+#[test]
+fn audit_lists_a_sale_with_two_dates_whichever_is_booked() {
+    for (has_grant, expected_minor) in [(false, 200), (true, -200)] {
+        let mut cooperative = create_cooperative();
+        set_host_at(&cooperative, "Dairy", 0);
+        cooperative.advance_time(10 * DAY_S);
+        cooperative.call(build_price(40, 10));
+        cooperative.advance_time(3 * DAY_S);
+        has_grant.then(|| cooperative.buy_credit(0, ChargerId(5), "B", "4.00"));
+        cooperative.visit_office(0);
+        assert_eq!(buy_with_clock_error(&mut cooperative, 0, 10_000, -5 * DAY_S), Some(10_000));
+        cooperative.spread_updates();
+        assert_eq!(close_period(&cooperative), [100, 0]);
+        let items = audit_at_charger(&cooperative, &export_host_file(&cooperative, "Dairy"), &[]).assertions;
+        let item = items.iter().find(|item| item.kind == ItemKind::OtherDate).unwrap();
+        assert_eq!((item.entry_count, item.amount_minor), (1, Some(expected_minor)), "has_grant={has_grant}");
+    }
 }

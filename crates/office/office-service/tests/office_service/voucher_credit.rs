@@ -13,6 +13,7 @@ use crate::cooperative::{Cooperative, build_price};
 use crate::forgiveness::{
     DRIVER_LIMIT_WH, create_cooperative, grant_forgiveness_before_closes, read_balance_wh, replace_phone, run_days,
 };
+use crate::host_changes::execute_sql;
 use crate::phones::enable_app;
 use crate::retirements::schedule_retirement;
 
@@ -182,4 +183,22 @@ fn excess_forgiveness_has_the_price_of_the_last_voucher() {
     cooperative.close_session(2, sequences[1], 0);
     cooperative.spread_updates();
     assert_eq!(cooperative.get_balances_minor([Chargebacks]), [1_800]);
+}
+
+#[test]
+fn books_balance_between_the_migration_and_the_first_refresh() {
+    let mut cooperative = Cooperative::new(1);
+    cooperative.buy_credit(0, ChargerId(0), "A", "4.00");
+    for (charger, value_minor) in [(3, 500), (1, 800)] {
+        let link = issue_voucher(&cooperative, charger, value_minor);
+        cooperative.spread_updates();
+        redeem_voucher(&mut cooperative, charger, &link);
+        cooperative.spread_updates();
+    }
+    // The state after the migration.
+    execute_sql(
+        &cooperative,
+        "UPDATE voucher_redemptions SET sequence = NULL, end_time = NULL; DELETE FROM changed_members",
+    );
+    assert_eq!(cooperative.reconcile_books().discrepancies, []);
 }

@@ -41,7 +41,7 @@ impl<'a> Inflows<'a> {
                               (SELECT inflows.energy_wh FROM disputes WHERE driver = ?1 AND payment = inflows.payment),
                               (SELECT sum(given.energy_wh) FROM doubt_make_goods AS given WHERE payment = inflows.payment),
                               0)) AS returned_wh
-                   FROM inflows WHERE driver = ?1 ORDER BY record, end_time, charger, sequence, hash";
+                   FROM inflows WHERE driver = ?1 ORDER BY record, end_time, undated_id, charger, sequence, hash";
         self.treasury.query_rows(sql, [driver])
     }
 
