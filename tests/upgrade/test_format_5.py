@@ -107,3 +107,36 @@ def test_charger_that_is_left_behind_gets_no_link_from_a_new_wallet(
     cooperative.executable = old_executable
     cooperative.plug_in("old", "office")
     assert cooperative.plug_in("old", "C0", "--kwh=1")["receipt"]["paid_wh"] == 1_500
+
+
+def test_old_wallet_pays_and_is_topped_up_during_a_signing_period(
+    old_executable: str, cowbridge_executable: str, tmp_path: Path
+) -> None:
+    cooperative = Cooperative(old_executable, tmp_path)
+    try:
+        cooperative.fund_phone()
+        cooperative.start_all()
+        cooperative.carry_updates()
+        for name in ["office", "C0", "C1", "C2"]:
+            restart_upgraded(cooperative, name, cowbridge_executable)
+        cooperative.run_office("activate-format", "--force")
+        cooperative.run_office("set-price", "--currency=CHF", "--price-minor-per-kwh=40", "--payout-minor-per-kwh=25")
+        cooperative.import_payments("reference,member_id,amount\nBANK-2,M2,20.00\n")
+        cooperative.executable = old_executable
+        cooperative.create_phone("old")
+        cooperative.executable = cowbridge_executable
+        cooperative.run_office("collect", "--member=M2", "old.request", "--output=old.answer")
+        cooperative.executable = old_executable
+        cooperative.run_command("phone", "-d", "old", "top-up", "apply", "old.answer")
+        for phone, executable in [("old", old_executable), ("phone", cowbridge_executable)]:
+            cooperative.executable = executable
+            cooperative.plug_in(phone, "office")
+            assert cooperative.plug_in(phone, "C0", "--kwh=1")["receipt"]["paid_wh"] == 1_000
+        cooperative.carry_updates()
+        cooperative.run_command("charger", "--config=C1/charger.toml", "export", "--ledger=ledger.csv")
+        rows = csv.DictReader((cooperative.directory / "ledger.csv").read_text().splitlines())
+        operations = [row["operation"] for row in rows]
+        assert [operations.count("payment"), operations.count("sign_payment")] == [2, 1]
+    finally:
+        for name in list(cooperative.processes):
+            cooperative.stop_process(name)

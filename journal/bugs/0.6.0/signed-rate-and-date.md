@@ -28,6 +28,6 @@ Sales of earlier releases have no signature, so nothing can show which of them w
 
 A signed payment also costs 48 more units of the write budget.
 
-**Still open.** A link stays valid, so a tampered charger can misstate the sales of an old wallet, of one that has not heard of the activation or of any tariff, and of its host's own. It chooses the date for a phone whose clock is before the founding. Without tariffs, it can show a true clock and log a false date, within the office's bounds; `known_issues_tampering` has that case. Signing every payment would close it, at the cost above for every cooperative.
+**Still open.** A link stays valid, so a tampered charger can misstate the sales of an old wallet, of one that has not heard of the activation or of any tariff, and of its host's own. It chooses the date for a phone whose clock is before the founding. [Signing periods](backdated-sale-without-tariffs.md) protect cooperatives without tariffs, and [nothing was found for old wallets](old-wallets-sign-nothing.md).
 
 **Rejected.** Dating the entry itself by the phone: any driver could set an honest validator's clock, from which the office takes its own. The rate in each signed entry, without state: 2 to 8 bytes per session for good. Refusing a phone whose clock differs: a charger without a clock battery could not sell. [The tariffs' decision](../../decisions/credit/tariffs.md#binding-the-logged-rate-to-the-quote) has seven earlier options.

@@ -22,6 +22,6 @@
 
 **Cost.** One row per sale with two dates, and one indexed query per log with new sales and per late close. A change reads that log's disputed and decided sales again. Not measured at full size.
 
-**Still open.** A correction is withheld by the state of its own period. So if a disputed sale's payout was forfeited, and its close arrives in a later period, the host gets back that part of the deduction.
+**Still open.** A correction is withheld by the state of its own period. So, by reading, if a charger is convicted after a disputed sale was paid, a late close is deducted in full, and the part of the deduction that returns waits for `release-payout`.
 
 **Rejected.** A reversal and a new correction when a sale moves: a mistyped name would get a statement. Scaling an amount in between: no factor exists for another host's rate. Blocking the close when a signed date precedes a handover: any slow phone could.

@@ -10,6 +10,7 @@ Release 0.6.0 has one new ledger format and one new wire version. [The protocol]
 | Log state | One more variant of the stored and of the canonical declarations, only while the last block selects signing | The same |
 | Wire | `PricedPayment` | The same |
 | Wire | Bit 1 of a summary's flags, which was a `bool`, and the lists in columns of bits | [Dense summaries](dense-summaries.md) |
+| Record | `RequireSignedDates` | [Backdated sales without tariffs](../../bugs/0.6.0/backdated-sale-without-tariffs.md) |
 | Wire | `ReceiptCommitments` | Conflicting receipts whose entries are withheld |
 | Wire | `CodedStatement` with a first byte of 16 to 23 | [The dictionary coding](statement-dictionary.md) |
 | Wire | Extensions 4 and 5 of a summary, in every version: earlier releases skip them | Overloaded chargers; accusations that wait for entries |

@@ -391,6 +391,9 @@ impl Directory {
             PublicRecord::DefineTariff(tariff) => self.tariffs.insert_definition(record.value.number, tariff),
             PublicRecord::AssignTariff(assignment) => self.tariffs.insert_assignment(record.value.number, assignment),
             PublicRecord::SetHostPayouts(payouts) => self.tariffs.insert_host_payouts(record.value.number, payouts),
+            PublicRecord::RequireSignedDates(period) => {
+                self.tariffs.insert_signing_period(record.value.number, *period)
+            }
             PublicRecord::ChangeLedgerKey(change) => self.key_changes.insert_change(change, record),
             PublicRecord::InstallLedgerKey(page) => self.key_changes.insert_installation(page),
             PublicRecord::ActivateFormat { format } => {

@@ -124,8 +124,8 @@ pub use statement::{
 pub use stream_item::estimate_authorizations_item;
 pub use tariff::{
     BlockRates, ChargerList, ChargerTariffs, HostEarnings, HostPayouts, MAX_TARIFF_DELAY_S, NamedTariff, Rate, RateId,
-    RateSelection, SaleTerms, TariffAssignment, TariffPrices, TariffVersion, Tariffs, TimeWindow, UtcOffsets,
-    compute_host_earnings,
+    RateSelection, SaleTerms, SigningPeriod, TariffAssignment, TariffPrices, TariffVersion, Tariffs, TimeWindow,
+    UtcOffsets, compute_host_earnings,
 };
 pub use top_up::{
     AllowanceNotification, GrantNotification, MAX_GRANT_PART_COUNT, RecordSummary, TopUpRequest, UnavailableChargers,

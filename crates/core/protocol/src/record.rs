@@ -200,6 +200,8 @@ pub enum PublicRecord {
     WaiveTerminalHead {
         log: ChargerId,
     },
+    /// From format 5.
+    RequireSignedDates(crate::SigningPeriod),
 }
 
 impl PublicRecord {
@@ -207,7 +209,7 @@ impl PublicRecord {
     pub fn is_needed_at_installation(&self, charger: Option<ChargerId>) -> bool {
         match *self {
             Self::PublishRelease(_) | Self::ReserveIndex(_) | Self::RetireCharger { .. } => false,
-            Self::SetHostPayouts(_) => false,
+            Self::SetHostPayouts(_) | Self::RequireSignedDates(_) => false,
             Self::InstallLedgerKey(ref page) => page.list_recipients().any(|recipient| Some(recipient) == charger),
             Self::StartLog { log, .. } => Some(log) == charger,
             _ => true,

@@ -112,6 +112,7 @@ fn run_duty(
         DutyKind::Tariffs => {
             // Two copies of the office with different base prices then do not answer each other's records at every contact.
             crate::tariffs::renew_tariffs(context, Some(cowbridge_treasury::DAY_S))?;
+            crate::prices::publish_signing_periods(context)?;
             crate::host_rate_records::publish_host_rates(context)?
         }
         DutyKind::Delivery => queue.deliver_batch(context, &mut report.delivery)?,

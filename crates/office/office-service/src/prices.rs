@@ -1,6 +1,7 @@
 //! The price, the payout rate and the VAT rate.
 
 use anyhow::ensure;
+use cowbridge_office::{TariffDrafts, TariffSigner};
 use cowbridge_treasury::{Currency, Prices, Tariff, TariffState};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,16 @@ impl PriceChange {
             format!("The {name} changes unusually much, from {old} to {new}. Check the decimal point.")
         }))
     }
+}
+
+/// Makes wallets sign their dates around each change of the payout or the VAT rate. During a hold it leaves that to the duty.
+pub(crate) fn publish_signing_periods(context: &mut Context) -> anyhow::Result<()> {
+    if context.is_dry_run || context.books.require_all_records().is_err() {
+        return Ok(());
+    }
+    let change_times = Prices::new(&context.books.treasury).list_payout_change_times(context.time)?;
+    let records = TariffDrafts::new(&context.books.office).draft_signing_periods(&change_times, context.time);
+    Ok(TariffSigner::new(&mut context.books.office).sign_records(records, context.time)?)
 }
 
 /// Adds a tariff. Nothing that is booked changes.
@@ -99,6 +110,7 @@ impl Command for SetPrice {
             require_renewable_tariffs(context)?;
         }
         renew_tariffs(context, None)?;
+        publish_signing_periods(context)?;
         Ok(PriceChange { tariff, previous, next: next.map(|row| row.tariff) })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cowbridge_protocol::{
     ChargerId, ChargerList, Directory, HostPayouts, LedgerFormat, NamedTariff, PublicRecord, Record, RecordContent,
-    RecordNumber, TariffAssignment, TariffVersion, UtcOffsets,
+    RecordNumber, SigningPeriod, TariffAssignment, TariffVersion, UtcOffsets,
 };
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -277,15 +277,30 @@ impl<'a> TariffDrafts<'a> {
     }
 
     /// Returns the records of prices that follow the wallet's `last_record`, and what makes a wallet
-    /// sign its rates and dates: the activation of the format, and any record of hosts' rates.
+    /// sign its rates and dates: the activation of the format, any record of hosts' rates, and the signing periods.
     pub(crate) fn list_answer_records(self, last_record: Option<RecordNumber>) -> Vec<Arc<Record>> {
         let directory = self.get_directory();
         let tariffs = directory.get_tariffs();
         let host_record = tariffs.list_host_payouts().map(|(number, _)| number).next();
-        let numbers = tariffs.list_price_records().chain(host_record).filter(|&number| Some(number) > last_record);
+        let period_records = Vec::from_iter(tariffs.list_signing_periods().map(|(number, _)| number));
+        let numbers = tariffs.list_price_records().chain(host_record).chain(period_records.iter().copied());
+        let numbers = numbers.filter(|&number| Some(number) > last_record);
         let newest = BTreeSet::from_iter(numbers).into_iter().rev().take(MAX_ANSWER_RECORD_COUNT).rev();
-        let activation = directory.find_activation_record().filter(|_| tariffs.has_payout_records());
+        let activation =
+            directory.find_activation_record().filter(|_| tariffs.has_payout_records() || !period_records.is_empty());
         newest.filter_map(|number| directory.get_public_record(number)).chain(activation).cloned().collect()
+    }
+
+    /// Returns a signing period for each of `change_times` that has none. With a tariff or a host's rate, wallets sign
+    /// anyway.
+    pub fn draft_signing_periods(self, change_times: &[i64], time: i64) -> Vec<PublicRecord> {
+        let (directory, tariffs) = (self.get_directory(), self.get_directory().get_tariffs());
+        if !directory.can_write_format(LedgerFormat::VERSION_5) || tariffs.has_payout_records() {
+            return Vec::new();
+        }
+        let is_new = |&&change_time: &&i64| tariffs.list_signing_periods().all(|(_, it)| it.change_time != change_time);
+        let periods = change_times.iter().filter(is_new).map(|&change_time| SigningPeriod::new(change_time, time));
+        periods.map(PublicRecord::RequireSignedDates).collect()
     }
 
     /// A charger of an earlier format would sell at the base price.

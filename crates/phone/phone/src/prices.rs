@@ -121,7 +121,8 @@ impl PriceCheck {
     /// Returns the rate and the date that the payment signs, or `None` if a link suffices.
     ///
     /// A link lets the charger log any rate and any date. So nothing that a charger says makes a wallet reveal one once
-    /// it knows a tariff or a host's rate. A guest may have heard from no other party, and always signs.
+    /// it knows a tariff or a host's rate, or in a signing period. A guest may have heard from no other party, and always
+    /// signs.
     pub fn select_signed_pricing(&self, phone: &Phone, link: &Link) -> Result<Option<SalePricing>, Refusal> {
         let (directory, own_time) = (phone.get_directory(), self.plug_in.time);
         if !directory.can_write_format(LedgerFormat::VERSION_5) {
@@ -134,7 +135,7 @@ impl PriceCheck {
         let clock_error_s = if is_clock_set { own_time.abs_diff(charger_time) } else { 0 };
         let time = if clock_error_s <= CLOCK_TOLERANCE_S { charger_time } else { own_time };
         let pricing = SalePricing { rate: self.quoted_id, minute: directory.get_roster().count_minutes(time) };
-        let is_required = directory.get_tariffs().has_payout_records() || phone.is_guest();
+        let is_required = directory.get_tariffs().requires_signing(own_time) || phone.is_guest();
         match link.get_wire_version() >= Some(LedgerFormat::VERSION_5.0) {
             true => Ok((is_required || clock_error_s > DATE_TOLERANCE_S).then_some(pricing)),
             false if is_required => Err(Refusal::OutOfService),

@@ -349,6 +349,10 @@ fn add_tariff_vectors(vectors: &mut Vectors) {
             "sets a host's rate",
             PublicRecord::SetHostPayouts(HostPayouts { start_time, rates: vec![(Some(35), bitmap)] }),
         ),
+        (
+            "requires signed dates",
+            PublicRecord::RequireSignedDates(cowbridge_protocol::SigningPeriod::new(start_time, start_time)),
+        ),
     ] {
         vectors.add_vector(&format!("body of a record that {name}"), &record, encode(&record));
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::ChargerId;
+use crate::MAX_TARIFF_DELAY_S;
 use crate::codec::encode;
 
 /// A set of chargers, in at most one bit per enrolled charger.
@@ -70,6 +71,26 @@ pub struct HostPayouts {
     pub start_time: i64,
     /// Each rate in minor units per kWh, with the chargers of its hosts. `None` ends their rate.
     pub rates: Vec<(Option<u32>, ChargerList)>,
+}
+
+/// Makes wallets sign the dates of their payments around a change of the base payout or the VAT rate, which no record
+/// states. A signed sale bounds the dates of all later ones in its log, so the period need not last.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct SigningPeriod {
+    pub change_time: i64,
+    pub end_time: i64,
+}
+
+impl SigningPeriod {
+    /// The period lasts until every wallet can have heard of it.
+    pub fn new(change_time: i64, signing_time: i64) -> Self {
+        Self { change_time, end_time: change_time.max(signing_time).saturating_add(MAX_TARIFF_DELAY_S) }
+    }
+
+    /// It includes the time before the change in which a charger could hold back an entry that it has dated later.
+    pub fn contains(self, time: i64) -> bool {
+        (self.change_time.saturating_sub(MAX_TARIFF_DELAY_S)..=self.end_time).contains(&time)
+    }
 }
 
 #[cfg(test)]

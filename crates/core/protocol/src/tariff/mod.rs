@@ -8,7 +8,7 @@ mod rate;
 mod registry;
 mod selection;
 
-pub use assignment::{ChargerList, HostPayouts, TariffAssignment};
+pub use assignment::{ChargerList, HostPayouts, SigningPeriod, TariffAssignment};
 pub use definition::{NamedTariff, TariffPrices, TariffVersion, TimeWindow, UtcOffsets};
 pub use payout::{HostEarnings, SaleTerms, compute_host_earnings};
 pub use rate::Rate;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::{
-    ChargerId, ChargerList, Directory, HostPayouts, NamedTariff, Rate, RateId, RecordNumber, SaleTerms,
+    ChargerId, ChargerList, Directory, HostPayouts, NamedTariff, Rate, RateId, RecordNumber, SaleTerms, SigningPeriod,
     TariffAssignment,
 };
 
@@ -24,6 +24,7 @@ pub struct Tariffs {
     definitions: BTreeMap<RecordNumber, Arc<NamedTariff>>,
     assignments: BTreeMap<RecordNumber, Arc<TariffAssignment>>,
     host_payouts: BTreeMap<RecordNumber, Arc<HostPayouts>>,
+    signing_periods: BTreeMap<RecordNumber, SigningPeriod>,
 }
 
 impl Tariffs {
@@ -37,6 +38,19 @@ impl Tariffs {
 
     pub(crate) fn insert_host_payouts(&mut self, number: RecordNumber, payouts: &HostPayouts) {
         self.host_payouts.insert(number, payouts.clone().into());
+    }
+
+    pub(crate) fn insert_signing_period(&mut self, number: RecordNumber, period: SigningPeriod) {
+        self.signing_periods.insert(number, period);
+    }
+
+    pub fn list_signing_periods(&self) -> impl Iterator<Item = (RecordNumber, SigningPeriod)> {
+        self.signing_periods.iter().map(|(&number, &period)| (number, period))
+    }
+
+    /// Returns whether a payment at `time` must sign its rate and date.
+    pub fn requires_signing(&self, time: i64) -> bool {
+        self.has_payout_records() || self.signing_periods.values().any(|period| period.contains(time))
     }
 
     pub fn has_definitions(&self) -> bool {

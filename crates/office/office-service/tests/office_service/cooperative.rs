@@ -26,7 +26,7 @@ use cowbridge_office_service::{
     Action, Actor, Call, Collection, DeskTopUp, Execute, Machine, OfficeDirectory, OfficeService, Request, ServiceError,
 };
 use cowbridge_phone::{Phone, Region};
-use cowbridge_protocol::{ChargerId, Epoch, ReceiptTerms, SecretKey, TopUpRequest};
+use cowbridge_protocol::{ChargerId, Epoch, LedgerFormat, ReceiptTerms, Release, SecretKey, TopUpRequest};
 use cowbridge_runtime::installation::InstallationFile;
 use cowbridge_runtime::{Endpoint, FileFormat, GenesisFile, PortableFile, RequestFile, RosterFile};
 use cowbridge_storage::{FileDisk, MemoryDisk};
@@ -222,6 +222,16 @@ impl Cooperative {
         provision_identity(&mut secure_disk, &identity).unwrap();
         let disks = Disks { data: Box::new(MemoryDisk::new()), secure: Box::new(secure_disk) };
         self.chargers.push(Charger::open(network, policy, disks).unwrap());
+    }
+
+    /// Gives the member's wallet to a phone that runs release 0.5.0.
+    pub fn install_old_wallet(&mut self, member: usize) {
+        let mut directory =
+            RosterFile::read(&self.get_directory().get_roster_path()).unwrap().build_directory().unwrap();
+        directory.set_release(Release { format: LedgerFormat::VERSION_4, ..Release::get_current() });
+        let region = std::mem::replace(&mut self.region, Region::new(directory));
+        self.clear_relay_cache(member);
+        self.region = region;
     }
 
     fn create_phone(&self, index: usize) -> Phone {

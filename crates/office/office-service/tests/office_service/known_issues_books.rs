@@ -15,7 +15,7 @@ use crate::cooperative::{Cooperative, build_file};
 use crate::host_changes::{close_period, create_cooperative, set_host};
 use crate::late_sales::retire_charger;
 use crate::retirements::list_alarm_kinds;
-use crate::tariffs::{HOUR_S, buy_with_clock_errors, create_priced_cooperative};
+use crate::tariffs::{HOUR_S, build_host_rate, buy_with_clock_errors, create_priced_cooperative};
 
 #[test]
 #[should_panic(expected = "the sale is payable")]
@@ -111,4 +111,31 @@ fn fast_phone_before_a_handover_does_not_block_the_close() {
     });
     assert!(!control, "control");
     assert!(!is_blocked, "the close needs no reading");
+}
+
+/// Both logs have a signed sale at 18:00, and two hours later 15 kWh of credit from a wallet of release 0.5.0. The second
+/// charger has logged the night's rate and time for it, as an honest one does at 23:00.
+#[test]
+#[should_panic(expected = "the host gets the day's payout")]
+fn day_sale_of_an_old_wallet_that_is_dated_at_night_earns_no_more() {
+    let [control, payable_minor] = [(0, 10_000), (3 * HOUR_S, 20_000)].map(|(clock_error_s, requested_wh)| {
+        let mut cooperative = create_priced_cooperative();
+        cooperative.call(build_host_rate("Dairy", Some(25)));
+        cooperative.spread_updates();
+        cooperative.advance_time((18 * HOUR_S - cooperative.advance_time(0)).rem_euclid(DAY_S));
+        cooperative.visit_office(0);
+        assert_eq!(buy_with_clock_errors(&mut cooperative, 0, 10_000, [0, 0]), Some(15_000), "control");
+        cooperative.install_old_wallet(0);
+        cooperative.advance_time(2 * HOUR_S);
+        cooperative.visit_office(0);
+        assert_eq!(
+            buy_with_clock_errors(&mut cooperative, 0, requested_wh, [0, clock_error_s]),
+            Some(15_000),
+            "control"
+        );
+        cooperative.spread_updates();
+        cooperative.call(ListPayouts { period: None }).1[0].payable_minor
+    });
+    assert_eq!(control, 500, "control");
+    assert_eq!(payable_minor, 500, "the host gets the day's payout");
 }

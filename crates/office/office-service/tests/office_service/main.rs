@@ -58,6 +58,7 @@ mod reused_references;
 mod roads;
 mod service_list;
 mod signed_pricing;
+mod signing_periods;
 mod simulated_bank;
 mod snapshots;
 mod status_reports;

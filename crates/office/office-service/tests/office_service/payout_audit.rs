@@ -26,7 +26,7 @@ fn get_directory(cooperative: &Cooperative) -> &Directory {
     cooperative.phones[0].get_directory()
 }
 
-fn audit_database(cooperative: &Cooperative, path: &Path) -> AuditReport {
+pub fn audit_database(cooperative: &Cooperative, path: &Path) -> AuditReport {
     let (ledger_path, progress) = (cooperative.get_path("audit-ledger"), ProgressTracker::default());
     export_ledger_file(&cooperative.get_directory(), &ledger_path, &progress).unwrap();
     let roster = RosterFile::read(&cooperative.get_directory().get_roster_path()).unwrap().roster;

@@ -212,6 +212,16 @@ impl<'a> Prices<'a> {
         Ok(rows)
     }
 
+    /// Returns the times at which the payout or the VAT rate changes: the last one up to `time`, and all later ones.
+    pub fn list_payout_change_times(self, time: i64) -> Result<Vec<i64>> {
+        let tariffs = self.load_tariffs()?;
+        let get_rates = |tariff: Tariff| (tariff.payout_minor_per_kwh, tariff.vat_basis_points);
+        let pairs = tariffs.schedule.windows(2).map(|ids| [ids[0], ids[1]].map(|id| tariffs.get_by_id(id)));
+        let changes = pairs.filter(|&[old, new]| get_rates(old) != get_rates(new));
+        let mut times = Vec::from_iter(changes.map(|[_, new]| new.effective_time));
+        Ok(times.split_off(times.partition_point(|&change_time| change_time <= time).saturating_sub(1)))
+    }
+
     pub(crate) fn load_tariffs(self) -> Result<Tariffs> {
         Ok(Tariffs {
             tariffs: self.treasury.query_rows("SELECT * FROM tariffs ORDER BY id", [])?,

@@ -42,7 +42,8 @@ pub(crate) struct SaleChecker<'a> {
     present: RangeInclusive<i64>,
     tariffs: ChargerTariffs<'a>,
     rates: RateReader<'a>,
-    /// When the office signed the newest grant that the entries so far cite.
+    /// A lower bound on the next entry's date: the time of the newest grant that the entries so far cite, or the earlier
+    /// of the two dates of a signed sale among them.
     pub citation_time: i64,
 }
 
@@ -56,6 +57,13 @@ impl<'a> SaleChecker<'a> {
 
     fn is_plausible_date(&self, start_time: i64) -> bool {
         (self.citation_time - CLOCK_TOLERANCE_S..=self.present.end() + CLOCK_TOLERANCE_S).contains(&start_time)
+    }
+
+    /// A `time` in the future comes from a wrong clock.
+    fn raise_citation_time(&mut self, time: i64) {
+        if time <= self.present.start() + CLOCK_TOLERANCE_S {
+            self.citation_time = self.citation_time.max(time);
+        }
     }
 
     /// Returns the rate at `signed_time` of the connector that has `rate_id` at `entry_time`.
@@ -115,9 +123,7 @@ impl<'a> SaleChecker<'a> {
             match posting.kind {
                 PostingKind::Deposit { record, .. } => {
                     let time = self.office.get_registry()?.find_grant(record).and_then(|(_, grant)| grant.time);
-                    // A grant from the future was signed under a wrong clock of the office.
-                    let time = time.filter(|&time| time <= self.present.start() + CLOCK_TOLERANCE_S);
-                    self.citation_time = self.citation_time.max(time.unwrap_or(0));
+                    self.raise_citation_time(time.unwrap_or(0));
                 }
                 PostingKind::Payment { .. } => {
                     let rate_id = self.rates.read_rate_id(entry.sequence);
@@ -125,6 +131,10 @@ impl<'a> SaleChecker<'a> {
                     let offset_minutes = entry.state.get_last_report().map_or(0, |it| it.report.clock_offset_minutes);
                     let is_clock_unset = entry_time + 60 * i64::from(offset_minutes) <= roster_time;
                     sale = Some(self.check_payment(rate_id, [entry_time, signed_time], is_clock_unset));
+                    let is_signed = entry.state.get_block_rates().is_some_and(|it| it.get_minute_offset().is_some());
+                    if is_signed {
+                        self.raise_citation_time(entry_time.min(signed_time));
+                    }
                 }
                 _ => {}
             }

@@ -12,6 +12,7 @@ use cowbridge_office_service::money::ClosePeriod;
 use cowbridge_office_service::reports::ListPayouts;
 use cowbridge_office_service::retirement::{DecideLateSales, ListLateSales};
 use cowbridge_office_service::validators::SetAutomaticPlans;
+use cowbridge_office_service::{Actor, Execute};
 use cowbridge_protocol::{ChargerId, Claim, RecordNumber};
 use cowbridge_treasury::{DAY_S, LateSaleState, format_decimal};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
@@ -23,6 +24,7 @@ use super::payout_model::{PayoutModel, Sale};
 use super::{STEP_GAP_S, list_seeds};
 use crate::cooperative::{Cooperative, build_file, build_price};
 use crate::late_sales::retire_charger;
+use crate::payout_audit::audit_database;
 use crate::signed_pricing::{build_sales_decision, list_questions};
 use crate::tariffs::{HOUR_S, build_host_rate, buy_at_charger};
 
@@ -70,7 +72,7 @@ impl History {
         cooperative.call(SetAutomaticPlans { is_automatic: false });
         cooperative.advance_time(35 * DAY_S);
         cooperative.call(build_price(40, 25));
-        let base_rates = vec![(0, Some(30)), (cooperative.advance_time(0) / 60 * 60, Some(25))];
+        let base_rates = vec![(0, Some(30)), (cooperative.advance_time(0), Some(25))];
         let grant_times = vec![cooperative.advance_time(5 * DAY_S)];
         // A wallet that knows any host's rate signs its date.
         cooperative.call(build_host_rate("Member host 0", Some(10)));
@@ -117,7 +119,7 @@ impl History {
     fn start_session(&mut self) {
         let (charger, billed_kwh) = (self.choose_running_charger(), self.random.random_range(1..20));
         let error_s =
-            *[0, 3 * HOUR_S, -3 * HOUR_S, -3 * DAY_S, -3 * DAY_S, -30 * DAY_S].choose(&mut self.random).unwrap();
+            *[0, 3 * HOUR_S, -3 * HOUR_S, -20 * HOUR_S, -3 * DAY_S, -30 * DAY_S].choose(&mut self.random).unwrap();
         let mut errors_s = [0, error_s];
         errors_s.shuffle(&mut self.random);
         let phone = self.cooperative.clear_relay_cache(0);
@@ -126,7 +128,15 @@ impl History {
         self.cooperative.phones[0] = phone;
         let times = [errors_s[1], errors_s[0]].map(|error_s| (self.cooperative.advance_time(0) + error_s) / 60 * 60);
         let payee = self.tenures[&charger].0.clone();
-        let sale = Sale { charger, sequence: terms.sequence, payee, times, billed_kwh, ..Sale::default() };
+        let sale = Sale {
+            charger,
+            sequence: terms.sequence,
+            payee,
+            times,
+            bound_time: times[0].min(times[1]),
+            billed_kwh,
+            ..Sale::default()
+        };
         self.trace.push(format!("  errors_s={errors_s:?} {sale:?}"));
         self.model.sales.push(sale);
     }
@@ -147,7 +157,7 @@ impl History {
     fn change_base_rate(&mut self) {
         let rate = self.random.random_range(10..40);
         self.cooperative.call(build_price(40, rate));
-        self.model.base_rates.push((self.cooperative.advance_time(0) / 60 * 60, Some(rate.into())));
+        self.model.base_rates.push((self.cooperative.advance_time(0), Some(rate.into())));
         self.trace.push(format!("  {:?}", self.model.base_rates.last()));
     }
 
@@ -251,7 +261,16 @@ impl History {
         self.accept_late_sales();
         self.synchronize();
         self.read_arrivals();
-        self.cooperative.call(ClosePeriod { allows_stale_ledger: true, expected_period: None });
+        let (cooperative, close) =
+            (&self.cooperative, ClosePeriod { allows_stale_ledger: true, expected_period: None });
+        if self.is_retired {
+            // `Cooperative::call` would audit at the retired charger too, which gets no records.
+            cooperative.service.as_ref().unwrap().call(Actor::Shell, close).unwrap();
+            let report = audit_database(cooperative, &cooperative.get_directory().get_database_path());
+            assert!(report.discrepancies.is_empty(), "{:#?}", report.discrepancies);
+        } else {
+            cooperative.call(close);
+        }
         self.model.close_period();
         self.closed_periods.push(self.cooperative.export_period(self.closed_periods.len() as u32 + 1));
     }
@@ -310,8 +329,7 @@ impl History {
                     payments.get(&sale.sequence).filter(|_| sale.charger == charger)
                 {
                     sale.billed_kwh = billed_wh / 1_000;
-                    sale.min_time = self.grant_times[grant_index] - DAY_S;
-                    self.model.book_sale(index);
+                    self.model.book_sale(index, self.grant_times[grant_index]);
                 }
             }
         }

@@ -25,8 +25,10 @@ pub struct Sale {
     pub payee: String,
     /// The charger's and the driver's.
     pub times: [i64; 2],
-    /// Earlier dates are impossible, because the log has cited a later grant.
+    /// Earlier dates are impossible, because the log has a later grant or sale.
     pub min_time: i64,
+    /// The earlier of the two dates that the log has.
+    pub bound_time: i64,
     /// The payment less what the closes at the office have returned.
     pub billed_kwh: i64,
     /// At both `times`. `None` until the office has booked the sale.
@@ -45,8 +47,13 @@ pub struct PayoutModel {
 }
 
 impl PayoutModel {
-    pub fn book_sale(&mut self, index: usize) {
+    /// `grant_time` is that of the newest grant that the log has cited before the sale.
+    pub fn book_sale(&mut self, index: usize, grant_time: i64) {
+        let charger = self.sales[index].charger;
+        let earlier_sales = self.sales[..index].iter().filter(|sale| sale.charger == charger);
+        let bound_time = earlier_sales.map(|sale| sale.bound_time).fold(grant_time, i64::max);
         let sale = &mut self.sales[index];
+        sale.min_time = bound_time - 86_400;
         if sale.times[0] < sale.min_time {
             sale.times[0] = sale.times[1];
         }
