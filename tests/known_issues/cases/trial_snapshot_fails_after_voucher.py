@@ -6,7 +6,7 @@ the trial at `fir`, phones bring enough records for a snapshot, as they do at an
 redeems no voucher.
 
 Expected: the trial passes.
-Actual: "failed, next attempt in 24 hours: the previous build refuses its write to snapshot: file snapshot is corrupt".
+Before the fix: "the previous build refuses its write to snapshot: file snapshot is corrupt".
 From the third failure on the delay is a week, and doubles. A report of a connector's fault in any applied log is stored
 in the same way.
 """

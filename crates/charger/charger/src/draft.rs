@@ -138,7 +138,10 @@ impl Charger {
         }));
         let (mut last_sequences, mut incoming_wh) = (BTreeMap::new(), 0_u32);
         for &(source, sequence, _, amount_wh) in transfers.iter().filter(|transfer| transfer.2 == driver) {
-            if replica.is_transfer_spendable(EntryId { log: source, sequence }) {
+            // A trial's fallback may be unable to decode the source's log, and could then not check its own.
+            if replica.is_transfer_spendable(EntryId { log: source, sequence })
+                && !replica.get_directory().reads_beyond_release()
+            {
                 last_sequences.insert(source, sequence);
                 account.escrow_wh = account.escrow_wh.saturating_add(amount_wh);
             } else if self.node.is_active(source) {

@@ -5,7 +5,7 @@ use cowbridge_protocol::{BlockRates, ChargerReport, FaultReport, LedgerFormat, R
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::state::Declarations;
-use crate::{DatedReport, RedeemedVouchers};
+use crate::{DatedReport, LogState, RedeemedVouchers};
 
 #[derive(Deserialize, Serialize)]
 enum StoredDeclarations {
@@ -24,20 +24,35 @@ enum StoredDeclarations {
     WithBlockRates(Declarations, Option<Box<FaultReport>>, RedeemedVouchers, BlockRates),
 }
 
-pub fn serialize<S: Serializer>(declarations: &Declarations, serializer: S) -> Result<S::Ok, S::Error> {
-    let vouchers = &*declarations.vouchers;
-    let mut declarations = declarations.clone();
-    match (declarations.faults.take(), declarations.block_rates.take()) {
-        (faults, Some(rates)) => {
-            StoredDeclarations::WithBlockRates(declarations, faults, vouchers.clone(), (*rates).clone())
+impl StoredDeclarations {
+    /// Selects the earliest variant that holds all of `declarations`.
+    fn new(declarations: &Declarations) -> Self {
+        let vouchers = &*declarations.vouchers;
+        let mut declarations = declarations.clone();
+        match (declarations.faults.take(), declarations.block_rates.take()) {
+            (faults, Some(rates)) => Self::WithBlockRates(declarations, faults, vouchers.clone(), (*rates).clone()),
+            (faults, None) if !vouchers.is_empty() => Self::WithVouchers(declarations, faults, vouchers.clone()),
+            (None, None) => Self::Version3(declarations),
+            (Some(faults), None) => Self::WithFaults(declarations, faults),
         }
-        (faults, None) if !vouchers.is_empty() => {
-            StoredDeclarations::WithVouchers(declarations, faults, vouchers.clone())
-        }
-        (None, None) => StoredDeclarations::Version3(declarations),
-        (Some(faults), None) => StoredDeclarations::WithFaults(declarations, faults),
     }
-    .serialize(serializer)
+}
+
+impl LogState {
+    /// Returns the earliest ledger format, from 3 on, whose release can deserialize this state.
+    pub fn compute_stored_format(&self) -> LedgerFormat {
+        match StoredDeclarations::new(&self.declarations) {
+            StoredDeclarations::None | StoredDeclarations::Version2 { .. } | StoredDeclarations::Version3(_) => {
+                LedgerFormat::VERSION_3
+            }
+            StoredDeclarations::WithFaults(..) | StoredDeclarations::WithVouchers(..) => LedgerFormat::VERSION_4,
+            StoredDeclarations::WithBlockRates(..) => LedgerFormat::VERSION_5,
+        }
+    }
+}
+
+pub fn serialize<S: Serializer>(declarations: &Declarations, serializer: S) -> Result<S::Ok, S::Error> {
+    StoredDeclarations::new(declarations).serialize(serializer)
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Declarations, D::Error> {

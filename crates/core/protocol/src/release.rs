@@ -70,6 +70,11 @@ impl Directory {
         format <= self.get_active_format() && format <= self.get_release().format
     }
 
+    /// Returns whether this party acts as an earlier release, and reads active operations that the latter cannot.
+    pub fn reads_beyond_release(&self) -> bool {
+        self.get_release().format < self.get_active_format().min(Release::get_current().format)
+    }
+
     /// Encodes an entry in the `format` that its log has selected, as this party's release does.
     pub fn encode_entry(&self, entry: &Entry, format: LedgerFormat) -> Vec<u8> {
         #[cfg(feature = "tamper")]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use cowbridge_ledger::LogState;
 use cowbridge_protocol::codec::{Reader, decode, encode};
-use cowbridge_protocol::{ChargerId, Evidence, Hash, Record, RecordNumber, SegmentReader};
+use cowbridge_protocol::{ChargerId, Evidence, Hash, LedgerFormat, Record, RecordNumber, SegmentReader};
 use cowbridge_storage::StorageError;
 use cowbridge_storage::frames::{encode_frame, read_next_frame, skip_frame};
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,10 @@ type StartedLog = (Option<LogStart>, LogSnapshot<StoredContent<'static>>);
 /// The content of every log up to version 3.
 type StoredAccounts<'a> = (Cow<'a, LogState>, Cow<'a, Notices>);
 
+fn create_empty_accounts<'a>(log: ChargerId) -> StoredAccounts<'a> {
+    (Cow::Owned(LogState::new(log)), Cow::default())
+}
+
 #[derive(Deserialize, Serialize)]
 enum StoredContent<'a> {
     Applied(Box<StoredAccounts<'a>>),
@@ -71,8 +75,15 @@ enum StoredContent<'a> {
 }
 
 impl<'a> StoredContent<'a> {
-    fn new(content: &'a LogContent) -> Self {
+    /// A state that the release of store `version` cannot deserialize is stored as the empty one, so a restart replays
+    /// its log. That happens during a trial, and if entries of a format arrive before its activation.
+    fn new(content: &'a LogContent, version: u16) -> Self {
         match content {
+            LogContent::Applied(accounts)
+                if accounts.get_state().compute_stored_format() > LedgerFormat(version.into()) =>
+            {
+                Self::Applied(create_empty_accounts(accounts.get_state().get_log()).into())
+            }
             LogContent::Applied(accounts) => {
                 Self::Applied((Cow::Borrowed(accounts.get_state()), Cow::Borrowed(accounts.get_notices())).into())
             }
@@ -84,7 +95,7 @@ impl<'a> StoredContent<'a> {
     fn into_accounts(self) -> StoredAccounts<'a> {
         match self {
             Self::Applied(accounts) => *accounts,
-            Self::Followed(followed) => (Cow::Owned(LogState::new(followed.get_decoder().get_log())), Cow::default()),
+            Self::Followed(followed) => create_empty_accounts(followed.get_decoder().get_log()),
         }
     }
 
@@ -165,7 +176,7 @@ impl SnapshotCodec {
         let starts = replica.list_logs()[ids.clone()].iter().map(|log| log.get_entries().get_start());
         let logs = replica.list_logs()[ids].iter().map(|log| LogSnapshot {
             archived: log.get_entries().get_archived().clone(),
-            content: StoredContent::new(log.get_content()),
+            content: StoredContent::new(log.get_content(), self.version),
             chain: encode_chain(log.get_chain().list_segments(), log.get_finalized()),
         });
         encode_frame(&match self.version > PLAINTEXT_STORE_VERSION {

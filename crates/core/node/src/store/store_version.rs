@@ -7,18 +7,17 @@ use serde::de::DeserializeOwned;
 
 use crate::Replica;
 
-/// It rises with each release that decodes a new kind of record, so that an upgrade applies the archived ones.
-const STORE_VERSION: u16 = 4;
+/// It equals the newest ledger format. So an upgrade applies the archived records of new kinds, and an earlier release
+/// reports a newer version instead of corruption.
+const STORE_VERSION: u16 = 5;
 /// The last version whose snapshot is not encrypted.
 pub(super) const PLAINTEXT_STORE_VERSION: u16 = 3;
 
-/// Returns the version that the node writes. Until ledger format 4 is active, and during a trial, it may still fall back
-/// to release 0.4.0.
+/// Returns the version that the node writes: that of the newest ledger format that it may write. Until a format is
+/// active, and during a trial, it may still fall back to a release that lacks it.
 pub(super) fn select_store_version(replica: &Replica) -> u16 {
-    match replica.get_directory().can_write_format(LedgerFormat::VERSION_4) {
-        true => STORE_VERSION,
-        false => PLAINTEXT_STORE_VERSION,
-    }
+    let is_writable = |&version: &u16| replica.get_directory().can_write_format(LedgerFormat(version.into()));
+    (PLAINTEXT_STORE_VERSION..=STORE_VERSION).rfind(is_writable).unwrap_or(PLAINTEXT_STORE_VERSION)
 }
 
 /// Returns the version that `payload` starts with, if this release reads it.
@@ -36,4 +35,16 @@ pub(super) fn decode_frame_payload<T: DeserializeOwned, V1: DeserializeOwned + I
     payload: &[u8],
 ) -> Result<T, StorageError> {
     decode_migrated::<T, V1>(file, version.min(2), payload)
+}
+
+#[cfg(test)]
+mod tests {
+    use cowbridge_protocol::Release;
+
+    use super::*;
+
+    #[test]
+    fn store_version_rises_with_the_ledger_format() {
+        assert_eq!(LedgerFormat(STORE_VERSION.into()), Release::get_current().format);
+    }
 }

@@ -106,6 +106,7 @@ mod state_machine;
 mod statement_dictionary;
 mod statement_flights;
 mod statements;
+mod store_versions;
 mod stripped_backlogs;
 mod successor_logs;
 mod tariffs;
