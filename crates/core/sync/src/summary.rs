@@ -28,6 +28,8 @@ pub const MAX_OUT_OF_ORDER_LEAD: u32 = 1_024;
 pub const MAX_PRIORITY_LOG_COUNT: usize = 8;
 /// They fit into the extensions.
 pub const MAX_ACCUSED_LOG_COUNT: usize = 16;
+/// Both plain summaries take about 10 bytes per position, so they then stay below 0.5% of the window.
+const WINDOW_BYTES_PER_PLAIN_POSITION: usize = 2_048;
 /// The bits of [`WireSummary::flags`]. Before wire version 5 that byte is a `bool`.
 const IS_LOW_TRAFFIC: u8 = 1;
 const IS_DENSE: u8 = 2;
@@ -210,6 +212,12 @@ impl Summary {
     /// Returns whether the charger lags by more than one window could make up.
     pub fn is_far_behind(&self, window_bytes: usize) -> bool {
         self.lag_entry_count as usize > window_bytes / crate::policy::SIZES.operations_bytes
+    }
+
+    /// Returns whether the plain summaries would take enough of `window_bytes` to justify the CPU time of the dense ones.
+    pub fn needs_dense_coding(&self, window_bytes: usize) -> bool {
+        let log_count = self.listing.as_ref().map_or(self.logs.len(), |listing| listing.logs.list_logs().len());
+        log_count + self.statements.len() > window_bytes / WINDOW_BYTES_PER_PLAIN_POSITION
     }
 
     /// A phone lists all records of the chains up to its last eviction, cached or not. A record that it lists and needs

@@ -211,9 +211,13 @@ fn build_vectors() -> Vec<Value> {
         "the same with counter 91, and an implied vote for entry 0",
         &statement,
     );
+    let earlier = Statement::verify(&directory, &hex::decode(VERSION_2_STATEMENT).unwrap()).unwrap();
+    let statements = cowbridge_sync::StatementFlight::encode([&earlier, &statement]);
+    let proof = cowbridge_sync::DecisionProof { lengths: [(ChargerId(0), 1)].into(), statements, ..Default::default() };
+    vectors.add_message("decision proof with both statements above", Message::DecisionProof(proof.into()));
     let summary =
         Summary { logs: vec![LogPosition { end: 1, fingerprint: 9, ..Default::default() }], ..Default::default() };
-    vectors.add_vector("message: summary of a charger", &summary, encode(&Message::Summary(summary.encode(None))));
+    vectors.add_vector("message: summary of a charger", &summary.logs, encode(&Message::Summary(summary.encode(None))));
     let charger = Summary { trimmed_valleys: [0, 40].map(ChargerId).into_iter().collect(), ..Default::default() };
     let phone = Summary { destination: Some(ChargerId(40)), ..Default::default() };
     vectors.add_message("summary that trims the valleys of logs 0 and 40", Message::Summary(charger.encode(None)));

@@ -230,7 +230,7 @@ impl Contact {
             self.assumed_checkpoints.clear();
         }
         summary.followed_logs.take().into_iter().for_each(|logs| _ = try_send(Message::FollowedValleys(logs)));
-        summary.is_dense = self.link.allows_dense_summary();
+        summary.is_dense = self.link.allows_dense_summary() && summary.needs_dense_coding(self.link.get_window_bytes());
         self.link.send(&Message::Summary(summary.encode(None)))?;
         self.phase = Phase::Upload(summary);
         Ok(())

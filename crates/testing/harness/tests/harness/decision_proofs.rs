@@ -6,9 +6,12 @@ use cowbridge_fba::QuorumSet;
 use cowbridge_harness::{Branch, Cooperative, Founding, ScriptedCharger, ScriptedPhone, UniformDraft};
 use cowbridge_node::Node;
 use cowbridge_office::{ChargerLifecycle, LogAbandoner, Replacements};
+use cowbridge_protocol::codec::{decode, encode};
 use cowbridge_protocol::{ChargerId, Claim, DriverId, Operation, Scope, Statement};
 use cowbridge_storage::{Disk, MemoryDisk};
-use cowbridge_sync::{DEFAULT_WINDOW_BYTES, DecisionProof, Message, StatementFlight, Summary};
+use cowbridge_sync::{
+    DEFAULT_WINDOW_BYTES, DecisionProof, MAX_DECISION_PROOF_COUNT, Message, StatementFlight, Summary,
+};
 
 use crate::certificates::{self, DISTANT, FOUNDING, certify_claims, list_chargers};
 use crate::successor_logs::{REACHABLE, SELLER, abandon_logs, run_days, spend_transfer_of_lost_quorum};
@@ -310,6 +313,26 @@ fn charger_relays_a_proof_without_its_padding() {
     let mut padded_proof = DecisionProof { statements: StatementFlight::encode(&statements), ..proof.clone() };
     padded_proof.openings.extend((100..3_000).map(|length| (ORIGIN, Claim { length, ..claim })));
     assert_eq!(exchange_proofs(&mut cooperative, RELAY, &[padded_proof]), [proof]);
+}
+
+/// The fuzzer's charger has no abandoned log, and so never tallies a proof.
+#[test]
+fn no_damage_completes_a_proof_that_lacks_a_statement() {
+    let (mut cooperative, proof, _) = create_cooperative_with_proof();
+    let mut statements = list_statements(&proof);
+    statements.retain(|statement| statement.signer != ORIGIN);
+    let bytes = encode(&DecisionProof { statements: StatementFlight::encode(&statements), ..proof.clone() });
+    let damage_proof = |bit_index: usize| {
+        let mut bytes = bytes.clone();
+        bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+        decode::<DecisionProof>(&bytes).ok()
+    };
+    let proofs = Vec::from_iter((0..8 * bytes.len()).step_by(3).filter_map(damage_proof));
+    assert!(proofs.len() > bytes.len(), "proof_count={}", proofs.len());
+    for (index, batch) in proofs.chunks(MAX_DECISION_PROOF_COUNT).enumerate() {
+        assert_eq!(exchange_proofs(&mut cooperative, RELAY, batch), [], "index={index}");
+    }
+    assert_eq!(exchange_proofs(&mut cooperative, RELAY, std::slice::from_ref(&proof)), [proof]);
 }
 
 /// Charger 9 gives `proofs` to the courier. Returns the length of the origin that the courier has offered before.

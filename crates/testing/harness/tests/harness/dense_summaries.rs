@@ -7,13 +7,15 @@ use cowbridge_protocol::ChargerId;
 use cowbridge_sync::{DEFAULT_WINDOW_BYTES, Link, LogPosition, Message, Summary, WireVersions};
 
 #[test]
-fn charger_sends_a_dense_summary_from_wire_version_5_on() {
+fn charger_sends_a_dense_summary_from_wire_version_5_on_unless_the_window_is_ample() {
     let founding = Founding::get_default();
     let mut cooperative = Cooperative::new(founding);
-    for (newest, expected_is_dense) in [(3, false), (4, false), (5, true)] {
+    for (newest, window_bytes, expected_is_dense) in
+        [(3, 4_000, false), (4, 4_000, false), (5, 4_000, true), (5, DEFAULT_WINDOW_BYTES, false)]
+    {
         let (charger, versions) = (&mut cooperative.machines[0].charger, WireVersions { oldest: 2, newest });
         let mut link =
-            Link::initiate_with(versions.into(), founding.get_directory().get_network(), DEFAULT_WINDOW_BYTES).unwrap();
+            Link::initiate_with(versions.into(), founding.get_directory().get_network(), window_bytes).unwrap();
         let mut contact = BlockingContact::connect(charger, DEFAULT_WINDOW_BYTES, 0).unwrap();
         let answer = contact.receive(charger, &link.take_output(), 0).unwrap();
         link.push(&answer).unwrap();
@@ -22,7 +24,11 @@ fn charger_sends_a_dense_summary_from_wire_version_5_on() {
         link.push(&answer).unwrap();
         let last = std::iter::from_fn(|| link.receive().unwrap()).last();
         let Some(Message::Summary(wire)) = last else { panic!("newest={newest} last={last:?}") };
-        assert_eq!(Summary::decode(*wire, None).unwrap().is_dense, expected_is_dense, "newest={newest}");
+        assert_eq!(
+            Summary::decode(*wire, None).unwrap().is_dense,
+            expected_is_dense,
+            "newest={newest} window_bytes={window_bytes}"
+        );
         contact.disconnect(charger, 0).unwrap();
     }
 }
