@@ -207,9 +207,9 @@ impl Committee {
         self.list_members().filter_map(|(_, latest)| latest)
     }
 
-    /// See [`Members::has_longer_claim`].
-    pub(super) fn has_longer_claim(&self, log: ChargerId, length: u32) -> bool {
-        self.members.has_longer_claim(log, length)
+    /// See [`Members::find_greatest_claim`].
+    pub(super) fn find_greatest_claim(&self, log: ChargerId) -> u32 {
+        self.members.find_greatest_claim(log)
     }
 
     /// Starts to load what [`Self::add_statement`] changes for `signer`.

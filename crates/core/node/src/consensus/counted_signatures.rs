@@ -47,11 +47,20 @@ pub(super) struct CountedSignatures {
 
 /// What some statements of one signer claim under digests, indexed by log: the accepted length, and the greater of that
 /// and the echoed one.
-struct CoveredLengths(Vec<[u32; 2]>);
+struct CoveredLengths {
+    lengths: Vec<[u32; 2]>,
+    /// Those of the replica, in fewer cache lines.
+    held_lengths: Vec<u32>,
+}
 
 impl CoveredLengths {
+    fn new(replica: &Replica) -> Self {
+        let held_lengths = Vec::from_iter(replica.list_logs().iter().map(|log| log.get_held()));
+        Self { lengths: vec![[0; 2]; held_lengths.len()], held_lengths }
+    }
+
     fn covers_claim(&self, log: ChargerId, phase: VotePhase, length: u32) -> bool {
-        length <= self.0[log][usize::from(phase != VotePhase::Accepted)]
+        length <= self.lengths[log][usize::from(phase != VotePhase::Accepted)]
     }
 
     /// Returns whether `statement` has a claim that is neither covered nor listed singly in one of the `newer`
@@ -65,7 +74,9 @@ impl CoveredLengths {
                 claim.is_some_and(|it| claim == old_claim || (it.length >= length && replica.holds_claim(log, &it)))
             })
         };
-        let is_held = |(log, length)| replica.has_log(log) && length <= replica.get_log(log).get_held();
+        let held_lengths = &self.held_lengths;
+        let is_held =
+            |(log, length): (ChargerId, _)| held_lengths.get(log.to_index()).is_some_and(|&held| length <= held);
         let list_digests = || {
             let digests = statement.list_sections().flat_map(|section| FINALIZING_SIDES.map(|phase| (section, phase)));
             digests.filter(|(section, phase)| section.list_digested(*phase).all(is_held))
@@ -87,7 +98,7 @@ impl CoveredLengths {
             });
         for (section, phase) in list_digests().filter(|_| is_needed) {
             for (log, length) in section.list_digested(phase) {
-                let covered = &mut self.0[log][usize::from(phase != VotePhase::Accepted)..];
+                let covered = &mut self.lengths[log][usize::from(phase != VotePhase::Accepted)..];
                 covered.iter_mut().for_each(|covered| *covered = length.max(*covered));
             }
         }
@@ -97,7 +108,7 @@ impl CoveredLengths {
     /// Keeps those of one signer's `statements` that add a claim to the newer ones.
     fn drop_covered_statements(&mut self, statements: &mut Vec<Arc<Statement>>, replica: &Replica) {
         statements.sort_by_key(|statement| Reverse(statement.counter));
-        self.0.fill([0; 2]);
+        self.lengths.fill([0; 2]);
         for statement in std::mem::take(statements) {
             if statements.len() < MAX_KEPT_COUNT && self.add_statement(&statement, statements, replica) {
                 statements.push(statement);
@@ -178,8 +189,10 @@ impl CountedSignatures {
         let mut signers = Vec::from_iter(statements.iter().map(|statement| statement.signer));
         signers.sort_unstable();
         signers.dedup();
-        let mut covered = CoveredLengths(vec![[0; 2]; replica.count_logs() as usize]);
-        for signer in signers {
+        let mut covered = CoveredLengths::new(replica);
+        for (index, &signer) in signers.iter().enumerate() {
+            let next_statements = signers.get(index + 1).into_iter().flat_map(|next| &self.statements[next]);
+            next_statements.for_each(|statement| statement.prefetch_sections());
             covered.drop_covered_statements(self.statements.entry(signer).or_default(), replica);
         }
         statements.retain(|statement| self.statements[&statement.signer].iter().any(|it| Arc::ptr_eq(it, statement)));

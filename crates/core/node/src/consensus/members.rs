@@ -16,6 +16,13 @@ use crate::replica::Lanes;
 /// The phases whose claims can finalize an entry. The others matter only to a node that publishes statements.
 pub(super) const FINALIZING_SIDES: [VotePhase; 2] = [VotePhase::Accepted, VotePhase::Echoed];
 
+/// The greatest length of `log` in the latest statements, and one `signer` that claims it.
+struct GreatestClaim {
+    log: ChargerId,
+    length: u32,
+    signer: ChargerId,
+}
+
 /// The lengths in both tables only grow, because a claim counts even once it is released.
 pub(super) struct Members {
     valley: ValleyIndex,
@@ -27,8 +34,8 @@ pub(super) struct Members {
     claimed: LengthTable,
     /// On the followed branches.
     verified: LengthTable,
-    /// Logs, each with a length that no latest statement exceeds. See [`Self::has_longer_claim`].
-    claim_bounds: RefCell<Vec<(ChargerId, u32)>>,
+    /// See [`Self::find_greatest_claim`].
+    greatest_claims: RefCell<Vec<GreatestClaim>>,
     /// Those that have raised an echo or an accept in `verified`, and are not stored yet.
     pub counted_statements: Vec<Arc<Statement>>,
 }
@@ -42,7 +49,7 @@ impl Members {
             indexes: HashMap::default(),
             claimed,
             verified,
-            claim_bounds: RefCell::default(),
+            greatest_claims: RefCell::default(),
             counted_statements: Vec::new(),
         }
     }
@@ -60,6 +67,7 @@ impl Members {
             member.is_non_core = is_non_core(id);
             (id, member)
         }));
+        self.greatest_claims.get_mut().clear();
         self.indexes = ids.iter().copied().zip(0..).collect();
         self.claimed = self.claimed.reshape(&old_indexes, log_count);
         self.verified = self.verified.reshape(&old_indexes, log_count);
@@ -95,7 +103,13 @@ impl Members {
     pub fn add_statement(&mut self, statement: &Arc<Statement>, sections: Range<u16>, valleys: &Valleys) {
         let index = self.find_index(statement.signer).expect("the signer is a member");
         self.members[index].1.add_statement(statement, sections, valleys, self.valley);
-        self.claim_bounds.get_mut().retain(|&(log, bound)| statement.get_greatest_length(log) <= bound);
+        self.greatest_claims.get_mut().retain_mut(|claim| {
+            let length = statement.get_greatest_length(claim.log);
+            if length >= claim.length {
+                (claim.length, claim.signer) = (length, statement.signer);
+            }
+            length == claim.length || claim.signer != statement.signer
+        });
         for phase in FINALIZING_SIDES {
             for (batch, lengths) in self.read_latest_lengths(index, phase, valleys).iter().enumerate() {
                 self.claimed.raise_lanes(phase, index, batch, lengths);
@@ -113,20 +127,17 @@ impl Members {
         }
     }
 
-    /// Returns whether a latest statement claims more than `length` entries of `log`, in any phase. Every contact asks that
-    /// for each convicted log, so a negative answer is kept until a new statement exceeds it.
-    pub fn has_longer_claim(&self, log: ChargerId, length: u32) -> bool {
-        let mut bounds = self.claim_bounds.borrow_mut();
-        if bounds.iter().any(|&(other, bound)| other == log && bound <= length) {
-            return false;
+    /// Returns the most entries of `log` that a latest statement claims, in any phase. Every contact asks that for each
+    /// convicted log, so the result is kept up to date from the first call on.
+    pub fn find_greatest_claim(&self, log: ChargerId) -> u32 {
+        let mut claims = self.greatest_claims.borrow_mut();
+        if let Some(claim) = claims.iter().find(|claim| claim.log == log) {
+            return claim.length;
         }
-        let mut statements = self.members.iter().filter_map(|(_, member)| member.get_latest());
-        let has_longer_claim = statements.any(|statement| statement.get_greatest_length(log) > length);
-        if !has_longer_claim {
-            bounds.retain(|&(other, _)| other != log);
-            bounds.push((log, length));
-        }
-        has_longer_claim
+        let statements = self.members.iter().filter_map(|(_, member)| member.get_latest());
+        let (length, signer) = statements.map(|it| (it.get_greatest_length(log), it.signer)).max().unwrap_or_default();
+        claims.push(GreatestClaim { log, length, signer });
+        length
     }
 
     /// Returns the lengths that `id` claims to have accepted, on whatever branches.

@@ -211,6 +211,6 @@ impl Consensus {
             && log.get_held() >= needed_length
             // The validators of a dropped plan may have backed more.
             && !validators::has_dropped_plan(id, self.find_succession(id, replica), replica)
-            && self.committees.find_committee(id, replica).is_none_or(|it| !it.has_longer_claim(id, log.get_held()))
+            && self.committees.find_committee(id, replica).is_none_or(|it| it.find_greatest_claim(id) <= log.get_held())
     }
 }
