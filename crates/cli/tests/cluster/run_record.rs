@@ -43,7 +43,7 @@ fn credit_is_conserved_if_the_office_ends_behind_the_first_charger() {
     let [failed_checks, inconclusive_checks] = list_failed_checks(&fixture);
     assert!(fixture.get_path("run/office_ledger.csv").exists());
     assert_eq!(failed_checks, [""; 0]);
-    assert_eq!(inconclusive_checks[0], "equal_ledgers");
+    assert_eq!(inconclusive_checks, ["equal_ledgers", "certified_heads_everywhere"]);
 }
 
 #[test]

@@ -3,9 +3,9 @@
 //! An honest charger's entries must be final everywhere when the trace ends. A tampered charger chooses when its own
 //! entries first become final, by withholding them or a vote, and may choose the trace's last contact. So their deadline
 //! counts from that moment. So does that of a deposit which repays a debt from a replacement grant, because the office signs
-//! such grants in the drain.
+//! such grants in the drain. A tampered charger also chooses when the first proof against it can be found.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -20,9 +20,11 @@ use crate::swarm::simulate_without_wall_times;
 use crate::traces::{BACKBONE, Trace};
 
 const CONVERGENCE_CHECKS: [&str; 2] = ["equal_ledgers", "certified_heads_everywhere"];
-/// In the drain, updates pass between any two chargers within two days. After an entry is final at one honest charger,
-/// one such pass makes all others accept it, and a second makes it final.
-const PROPAGATION_TIMEOUT_S: i64 = 4 * DAY_S;
+const PROOF_CHECK: &str = "proofs_everywhere";
+/// In the drain, updates pass between any two chargers within this time.
+const DELIVERY_TIMEOUT_S: i64 = 2 * DAY_S;
+/// After an entry is final at one honest charger, one such pass makes all others accept it, and a second makes it final.
+const PROPAGATION_TIMEOUT_S: i64 = 2 * DELIVERY_TIMEOUT_S;
 /// As much as the swarm leaves after the last delivery of an honest entry.
 const CONTINUATION_S: i64 = 8 * DAY_S;
 
@@ -34,6 +36,10 @@ struct FinalityHistory {
     final_lengths: BTreeMap<(ChargerId, ChargerId), usize>,
     /// By honest log and sequence number: when its charger wrote an entry that has only deposits.
     deposit_times: BTreeMap<(ChargerId, u32), i64>,
+    /// By convicted charger: when an honest charger first held a proof.
+    first_conviction_times: BTreeMap<ChargerId, i64>,
+    /// By observer.
+    convictions: BTreeMap<ChargerId, BTreeSet<ChargerId>>,
 }
 
 impl FinalityHistory {
@@ -46,6 +52,8 @@ impl FinalityHistory {
         {
             self.deposit_times.entry((observer, sequence)).or_insert(time);
         }
+        node.get_evidence().keys().for_each(|&log| _ = self.first_conviction_times.entry(log).or_insert(time));
+        self.convictions.insert(observer, node.get_evidence().keys().copied().collect());
         for log in node.get_replica().list_log_ids() {
             let length = node.get_replica().get_final_length(log) as usize;
             let times = self.first_final_times.entry(log).or_default();
@@ -56,8 +64,9 @@ impl FinalityHistory {
 }
 
 /// Like [`Replay::run_checked`], except for entries of tampered chargers that first became final in the trace's last
-/// [`PROPAGATION_TIMEOUT_S`], and for deposits after a replacement grant of its last [`CONTINUATION_S`]. If only those
-/// differ, the trace continues without the tampered chargers, and must then pass every check. Returns whether it had to.
+/// [`PROPAGATION_TIMEOUT_S`], for deposits after a replacement grant of its last [`CONTINUATION_S`], and for proofs
+/// that were first found in its last [`DELIVERY_TIMEOUT_S`]. If only those differ, the trace continues without the
+/// tampered chargers, and must then pass every check. Returns whether it had to.
 pub fn run_to_convergence(replay: &Replay) -> anyhow::Result<bool> {
     let history = Arc::new(Mutex::new(FinalityHistory::default()));
     let observed = history.clone();
@@ -66,7 +75,8 @@ pub fn run_to_convergence(replay: &Replay) -> anyhow::Result<bool> {
     if failures.is_empty() {
         return Ok(false);
     }
-    ensure!(failures.keys().all(|name| CONVERGENCE_CHECKS.contains(name)), "failed checks: {failures:?}");
+    let is_deferrable = |name| CONVERGENCE_CHECKS.contains(name) || *name == PROOF_CHECK;
+    ensure!(failures.keys().all(is_deferrable), "failed checks: {failures:?}");
     let (scenario, history, end_time) = (&replay.scenario, history.lock(), replay.scenario.get_end_time());
     let follows_late_replacement = |&deposit_time: &i64| {
         let times = end_time - CONTINUATION_S..=deposit_time;
@@ -84,7 +94,20 @@ pub fn run_to_convergence(replay: &Replay) -> anyhow::Result<bool> {
             late_entry_count += 1;
         }
     }
-    ensure!(late_entry_count > 0, "failed checks: {failures:?}");
+    let mut late_proof_count = 0;
+    for (&observer, logs) in &history.convictions {
+        let is_required = failures.contains_key(PROOF_CHECK) && !scenario.is_destroyed(observer);
+        for (log, &time) in history.first_conviction_times.iter().filter(|(log, _)| is_required && !logs.contains(log))
+        {
+            ensure!(
+                time > end_time - DELIVERY_TIMEOUT_S,
+                "charger={log} was convicted at time={time}, but not at observer={observer} by end_time={end_time}"
+            );
+            late_proof_count += 1;
+        }
+    }
+    let is_explained = |&name: &&str| if name == PROOF_CHECK { late_proof_count > 0 } else { late_entry_count > 0 };
+    ensure!(failures.keys().all(is_explained), "failed checks: {failures:?}");
     let mut continued = replay.clone();
     let recent = scenario.contacts.iter().filter(|contact| contact.time > end_time - CONTINUATION_S);
     let repeat = |contact: &Contact| Contact {
@@ -100,6 +123,10 @@ pub fn run_to_convergence(replay: &Replay) -> anyhow::Result<bool> {
 /// Charger 10 sells to a phone that is never seen again, and gets its next visit on `release_day`. From then on, the
 /// drain reaches charger 11 only if `is_connected`, and then only before the backbone.
 fn build_late_release(release_day: i64, is_tampered: bool, is_connected: bool) -> Replay {
+    build_late_release_trace(release_day, is_tampered, is_connected).build_replay()
+}
+
+fn build_late_release_trace(release_day: i64, is_tampered: bool, is_connected: bool) -> Trace {
     let mut trace = Trace::new();
     trace.add_tours(1, 0..1, &[ChargerId(10)], 1_000).add_tours(0, release_day..release_day + 1, &[ChargerId(10)], 0);
     trace.add_tours(2, 1..if is_connected { 12 } else { release_day }, &[0, 7, 8, 9, 11].map(ChargerId), 0);
@@ -107,7 +134,7 @@ fn build_late_release(release_day: i64, is_tampered: bool, is_connected: bool) -
     if is_tampered {
         trace.add_fault(FaultKind::Withhold, 10, 1..release_day);
     }
-    trace.build_replay()
+    trace
 }
 
 #[test]
@@ -152,6 +179,18 @@ fn check_requires_a_tampered_entry_from_the_first_half_of_the_drain() {
             verdicts.list_failed_checks().is_empty() && verdicts.passed == expected_checks.is_empty(),
             "{verdicts}"
         );
+    }
+}
+
+#[test]
+fn check_fails_if_visited_chargers_lack_a_tampered_entry_from_the_first_half_of_the_drain() {
+    for (release_day, expected_checks) in [(2, &CONVERGENCE_CHECKS[..]), (8, &[])] {
+        let mut trace = build_late_release_trace(release_day, true, false);
+        trace.add_tours(3, release_day..12, &[7, 8, 9, 11].map(ChargerId).repeat(4), 0);
+        let replay = trace.build_replay();
+        let verdicts = check_record(&replay.scenario, &simulate_without_wall_times(&replay, 1));
+        assert_eq!(verdicts.list_failed_checks(), expected_checks, "{verdicts}");
+        assert_eq!(verdicts.passed, expected_checks.is_empty(), "{verdicts}");
     }
 }
 

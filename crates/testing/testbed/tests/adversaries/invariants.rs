@@ -19,6 +19,10 @@ struct FinalLog {
     /// The hash after each entry.
     hashes: Vec<Hash>,
     state: LogState,
+    /// By length: the hashes beyond `hashes` that are final at a charger which cannot replay them.
+    unreplayed_hashes: BTreeMap<u32, Hash>,
+    /// The most that a charger has finalized of a log that it applies, if it has pruned a citation before that.
+    required_length: u32,
 }
 
 /// Escrow recomputed from postings in signed arithmetic, so that it does not rest on the ledger's own checks.
@@ -129,23 +133,54 @@ impl Invariants {
     }
 
     fn check_agreement(&mut self, node: &Node, log: ChargerId) -> anyhow::Result<()> {
-        let create_log = || FinalLog { hashes: Vec::new(), state: LogState::new(log) };
-        let (replica, FinalLog { hashes, state }) =
+        let create_log = || FinalLog {
+            hashes: Vec::new(),
+            state: LogState::new(log),
+            unreplayed_hashes: BTreeMap::new(),
+            required_length: 0,
+        };
+        let (replica, FinalLog { hashes, state, unreplayed_hashes, required_length }) =
             (node.get_replica(), self.logs.entry(log).or_insert_with(create_log));
-        let length = replica.get_final_length(log).min(hashes.len() as u32);
+        let final_length = replica.get_final_length(log);
+        let length = final_length.min(hashes.len() as u32);
         let is_consistent = length == 0 || replica.get_hash(log, length) == Some(hashes[length as usize - 1]);
         anyhow::ensure!(is_consistent, "another entry of log={log} below length={length} is final elsewhere");
+        for length in length + 1..=final_length {
+            let Some(hash) = replica.get_hash(log, length) else { continue };
+            let is_consistent = *unreplayed_hashes.entry(length).or_insert(hash) == hash;
+            anyhow::ensure!(is_consistent, "another entry of log={log} at length={length} is final elsewhere");
+        }
         let mut postings = Vec::new();
         let is_readable = replica.replay_final_entries(state, |entry| {
             hashes.push(*entry.hash);
             postings.extend(entry.postings.iter().map(|posting| (entry.sequence, posting.clone())));
         });
-        // A charger that has pruned the cited record or transfer leaves the rest to one that holds it.
-        let has_pruned =
-            replica.has_sparse_records() || replica.list_log_ids().any(|id| replica.get_start_length(id) > 0);
-        let is_readable = is_readable || has_pruned && replica.is_next_citation_omitted(state.clone());
-        anyhow::ensure!(is_readable, "the final entries of log={log} cannot be replayed");
+        *unreplayed_hashes = unreplayed_hashes.split_off(&(hashes.len() as u32 + 1));
+        if !is_readable {
+            // A charger that has pruned the cited record or transfer leaves the rest to one that holds it.
+            let has_pruned =
+                replica.has_sparse_records() || replica.list_log_ids().any(|id| replica.get_start_length(id) > 0);
+            let is_omitted = has_pruned && replica.is_next_citation_omitted(state.clone());
+            anyhow::ensure!(is_omitted, "the final entries of log={log} cannot be replayed");
+            *required_length = final_length.max(*required_length);
+        }
         postings.iter().try_for_each(|(sequence, posting)| self.escrows.apply_posting(log, *sequence, posting))
+    }
+
+    /// Requires at the end of a run that the entries which pruned chargers could not replay have been replayed by
+    /// another party. `office` is the last that can.
+    pub fn check_complete_replay(&mut self, office: Option<&Node>) -> anyhow::Result<()> {
+        let is_incomplete = |log: &FinalLog| (log.hashes.len() as u32) < log.required_length;
+        for log in Vec::from_iter(self.logs.iter().filter(|(_, it)| is_incomplete(it)).map(|(&log, _)| log)) {
+            office.map(|office| self.check_agreement(office, log)).transpose()?;
+            let FinalLog { hashes, required_length, .. } = &self.logs[&log];
+            anyhow::ensure!(
+                !is_incomplete(&self.logs[&log]),
+                "log={log} is final up to required_length={required_length}, but only replayed_length={} was checked",
+                hashes.len()
+            );
+        }
+        self.escrows.match_arrivals()
     }
 }
 

@@ -150,8 +150,8 @@ impl Replay {
         let first_violation = Arc::new(Mutex::new(Ok(())));
         let log_count = self.scenario.chargers.len() as u32;
         let tampered = ChargerId::range(0..log_count).filter(|&charger| self.scenario.is_tampered(charger)).collect();
-        let (invariants, violation) =
-            (Mutex::new(Invariants::new(log_count, tampered, is_intertwined)), first_violation.clone());
+        let shared_invariants = Arc::new(Mutex::new(Invariants::new(log_count, tampered, is_intertwined)));
+        let (invariants, violation) = (shared_invariants.clone(), first_violation.clone());
         let inspect: Inspector = Arc::new(move |charger, time, node| {
             let mut violation = violation.lock();
             if violation.is_ok() {
@@ -188,6 +188,7 @@ impl Replay {
         let record = simulate_with_firmware(&self.scenario, &self.quorum_sets, &options, open);
         std::mem::replace(&mut *first_violation.lock(), Ok(()))?;
         let record = record?;
+        shared_invariants.lock().check_complete_replay(None)?;
         check_honest_contacts(&self.scenario, &record)?;
         let is_promised = |name| {
             impact.is_tolerated()

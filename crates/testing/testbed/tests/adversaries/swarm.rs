@@ -24,7 +24,7 @@ use crate::replay::Replay;
 /// Seeds that have failed before. `journal/decisions/testing/adversaries.md` has the cause of each.
 const REGRESSION_SEEDS: [u64; 5] = [1373, 4572, 6487, 7979, 9131];
 /// Like [`REGRESSION_SEEDS`], on the trace with delivery stops.
-const DELIVERY_REGRESSION_SEEDS: [u64; 2] = [2409, 5593];
+const DELIVERY_REGRESSION_SEEDS: [u64; 3] = [2409, 5593, 610_055];
 const MAX_OUTAGE_DELAY_DAYS: u32 = 7;
 /// Leaves 8 days of the drain: two each for dissemination and both quorum exchanges, and two to spare.
 const DELIVERY_DEADLINE_DAYS: i64 = 4;

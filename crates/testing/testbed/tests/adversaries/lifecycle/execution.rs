@@ -8,14 +8,15 @@ use anyhow::{Context, ensure};
 use cowbridge_audit::Metrics;
 use cowbridge_fba::{PlanId, QuorumPolicy, QuorumRule, QuorumSet};
 use cowbridge_harness::{Branch, Cooperative, DRIVER_COUNT, Founding, Machine, ROUND_S, UniformDraft};
-use cowbridge_node::{Disks, Identity, Node, provision_identity};
+use cowbridge_node::{Disks, Identity, Node, Replica, provision_identity};
 use cowbridge_office::{
     AbandonedLogs, Balances, ChargerLifecycle, CreditPositions, DutyKind, DutyOutcome, LogAbandoner, LogStarter,
     MemoryLease, Office, OfficeError, PlanPublisher, RecordRecovery, Replacements, ValidatorSets, Watermarks,
     list_duties,
 };
 use cowbridge_protocol::{
-    BLOCK_LENGTH, ChargerId, ChargerInfo, Claim, DriverId, Operation, SegmentWriter, TransferOrder, ValidatorPlan,
+    BLOCK_LENGTH, ChargerId, ChargerInfo, Claim, DriverId, Epoch, Operation, SegmentWriter, TransferOrder,
+    ValidatorPlan,
 };
 use cowbridge_scenario::DAY_S;
 use cowbridge_storage::{Disk, MemoryDisk};
@@ -104,6 +105,21 @@ fn build_founding_set() -> QuorumSet {
 fn tolerates_tampered_charger(plan: &ValidatorPlan) -> bool {
     let (size, threshold) = (plan.validators.len(), plan.threshold as usize);
     !plan.validators.contains(&TAMPERED) || (threshold < size && 2 * threshold > size + 1)
+}
+
+fn holds_claim(replica: &Replica, log: ChargerId, claim: &Claim) -> bool {
+    replica.get_hash(log, claim.length) == Some(claim.hash)
+}
+
+/// Lists the logs with a successor whose seal and sealed entries `replica` holds, each with the length that its guards
+/// have as final.
+fn list_sealed_logs(replica: &Replica) -> Vec<(ChargerId, u32)> {
+    let directory = replica.get_directory();
+    let logs = directory.list_abandoned_logs().filter(|&log| {
+        let heads = directory.find_successor_log(log).and(directory.get_plans().find_seal(log)).unwrap_or_default();
+        !heads.is_empty() && heads.iter().all(|head| holds_claim(replica, log, head))
+    });
+    logs.map(|log| (log, replica.get_certified_length(log))).collect()
 }
 
 impl Execution {
@@ -255,13 +271,22 @@ impl Execution {
         if self.small_disk_chargers.contains(&index) {
             self.cooperative.machines[index].charger.tuning.disk_budget_bytes = SMALL_BUDGET_BYTES;
         }
+        let sealed_logs = list_sealed_logs(self.cooperative.machines[index].get_node().get_replica());
         let exchange = self.cooperative.run_relay_contact(index);
         if index == TAMPERED {
             return Ok(());
         }
         ensure!(exchange.outcome.is_synced, "the contact failed: {exchange:?}");
         let node = self.cooperative.machines[index].get_node();
-        let plans = node.get_replica().get_directory().get_plans();
+        let (replica, plans) = (node.get_replica(), node.get_replica().get_directory().get_plans());
+        for (log, old_length) in sealed_logs {
+            let length = replica.get_final_length(log);
+            let covers_prefix = |head: &Claim| length <= head.length && holds_claim(replica, log, head);
+            ensure!(
+                length <= old_length || plans.find_seal(log).unwrap().iter().any(covers_prefix),
+                "log={log} has become final up to length={length}, beyond the seal that the charger held"
+            );
+        }
         if plans.find_first_open_plan(&format_valley(BUSY_VALLEY)) > PlanId::Founding {
             self.closure_witnesses.insert(index);
         }
@@ -394,6 +419,14 @@ impl Execution {
         Ok(())
     }
 
+    /// Returns whether the newest set of `valley` has no quorum of members for which `is_active` holds at the office.
+    fn is_valley_blocked(&self, valley: usize, is_active: fn(&Node, ChargerId) -> bool) -> bool {
+        let node = self.cooperative.office.get_node();
+        node.list_plan_statuses().any(|status| {
+            status.valley == format_valley(valley) && !status.quorum_set.is_satisfied_by(&|id| is_active(node, id))
+        })
+    }
+
     /// Stands for the planner, which does not run here. In a rollout, a log waits to start while its valley's published
     /// plan has no active quorum.
     fn publish_awaited_first_plan(&mut self, valley: usize) -> anyhow::Result<()> {
@@ -402,10 +435,7 @@ impl Execution {
         let has_pending_log = directory.list_chargers().any(|(log, info)| {
             info.valley == format_valley(valley) && directory.get_first_plan(log) == PlanId::PENDING
         });
-        let is_blocked = node.list_plan_statuses().any(|status| {
-            status.valley == format_valley(valley) && !status.quorum_set.is_satisfied_by(&|id| node.is_active(id))
-        });
-        if !is_blocked || !has_pending_log {
+        if !self.is_valley_blocked(valley, Node::is_active) || !has_pending_log {
             return Ok(());
         }
         self.metrics.add("awaited_first_plans", 1);
@@ -455,8 +485,14 @@ impl Execution {
     fn enroll_charger(&mut self, valley: usize, neighbor: ChargerId) -> anyhow::Result<()> {
         let serial_number = ChargerId(self.take_serial_number());
         let info = ChargerInfo { valley: format_valley(valley), ..Founding::describe_charger(serial_number) };
-        let (id, record) =
-            ChargerLifecycle::new(&mut self.cooperative.office).enroll_charger(info, self.cooperative.time)?;
+        let result = ChargerLifecycle::new(&mut self.cooperative.office).enroll_charger(info, self.cooperative.time);
+        if matches!(result, Err(OfficeError::ValidatorsLost(_)))
+            && self.is_valley_blocked(valley, Node::is_charger_active)
+        {
+            self.metrics.add("refused_enrolments", 1);
+            return Ok(());
+        }
+        let (id, record) = result?;
         let identity =
             Identity { peer: Peer::Charger(id), enrollment: Some(record), ..FOUNDING.derive_identity(serial_number) };
         let (index, network) =
@@ -496,6 +532,7 @@ impl Execution {
         }
         self.check_convergence()?;
         let office = &mut self.cooperative.office;
+        self.invariants.check_complete_replay(Some(office.get_node()))?;
         let key_changes = office.get_node().get_replica().get_directory().get_key_changes();
         self.metrics.add("key_changes", key_changes.list_changes().count() as u64);
         self.metrics.add("convictions", office.get_node().get_evidence().len() as u64);
@@ -527,17 +564,38 @@ impl Execution {
     }
 
     /// Returns whether the tampered charger has made one branch of its abandoned `log` final at an honest party, and has
-    /// cited another one in the successor log. Nobody ratifies the first, but all final prefixes must lie on it.
+    /// cited another one, by which the office has reissued the credit, or a lost copy of it may have. All final prefixes
+    /// must lie on the first branch, and include what it shares with the sealed one.
     fn has_excluded_branch(&self, log: ChargerId) -> bool {
         let office = self.cooperative.office.get_node().get_replica();
         let machines = ChargerId::enumerate(&self.cooperative.machines).filter(|&(index, _)| index != TAMPERED);
         let replicas = Vec::from_iter(machines.map(|(_, machine)| machine.get_node().get_replica()).chain([office]));
         let longest = replicas.iter().max_by_key(|replica| replica.get_final_length(log)).unwrap();
-        let is_held = |claim: Claim| longest.get_hash(log, claim.length) == Some(claim.hash);
-        let successor = office.get_directory().find_successor_log(log);
-        office.get_directory().get_voter(log) == TAMPERED
+        let (directory, is_held) = (office.get_directory(), |claim: Claim| holds_claim(longest, log, &claim));
+        let Some(succession) = directory.find_succession(log) else { return false };
+        let is_restored = Epoch::from_record(succession.value.number)
+            != Epoch::from_record(self.cooperative.office.get_next_record_number());
+        let sealed_heads = directory.get_plans().find_seal(log).unwrap_or_default();
+        let lacks_sealed_entry = |replica: &&Replica| {
+            let next_length = replica.get_final_length(log) + 1;
+            next_length <= longest.get_final_length(log)
+                && office.get_hash(log, next_length) == longest.get_hash(log, next_length)
+                && sealed_heads.iter().any(|head| next_length <= head.length && holds_claim(office, log, head))
+        };
+        let successor = directory.find_successor_log(log);
+        directory.get_voter(log) == TAMPERED
+            && (!sealed_heads.is_empty() || is_restored && !directory.is_terminal_head_waived(log))
             && replicas.iter().filter_map(|replica| replica.find_cited_head(successor?)).any(|head| !is_held(head))
             && replicas.iter().filter_map(|replica| replica.get_final_claim(log)).all(is_held)
+            && !replicas.iter().filter(|replica| !self.is_excluded(replica)).any(lacks_sealed_entry)
+    }
+
+    /// Returns whether a key change has excluded the retired charger of `replica`.
+    fn is_excluded(&self, replica: &Replica) -> bool {
+        let key_changes = self.cooperative.office.get_node().get_replica().get_directory().get_key_changes();
+        replica
+            .get_voter()
+            .is_some_and(|voter| self.retired_chargers.contains(&voter) && key_changes.is_excluded(voter))
     }
 
     /// Every log has one final prefix at all honest parties, and that is all of an honest log unless it is retired.
@@ -547,7 +605,7 @@ impl Execution {
         for (_, machine) in ChargerId::enumerate(&self.cooperative.machines).filter(|&(index, _)| index != TAMPERED) {
             let (id, node) = (machine.charger.get_id(), machine.get_node());
             let (directory, voter) = (office.get_replica().get_directory(), node.get_replica().get_voter().unwrap());
-            let is_excluded = self.retired_chargers.contains(&voter) && directory.get_key_changes().is_excluded(voter);
+            let is_excluded = self.is_excluded(node.get_replica());
             for log in ChargerId::range(0..node.get_replica().count_logs().max(office.get_replica().count_logs())) {
                 let [claim, expected_claim] = [node, office].map(|node| node.get_replica().get_final_claim(log));
                 let is_prefix =

@@ -114,6 +114,12 @@ fn office_that_is_restored_without_its_ballots_completes_its_ledger() {
     });
 }
 
+/// The set of the new charger's valley has one retired and one convicted member of four.
+#[test]
+fn enrolment_under_lost_validators_is_refused() {
+    assert_eq!(run_script(&draw_script(83_150, Theme::Abandonment)).unwrap().counters["refused_enrolments"], 1);
+}
+
 /// Charger 5 is retired before the previous key change has reached it.
 #[test]
 fn retired_charger_gets_each_key_that_does_not_exclude_it() {
