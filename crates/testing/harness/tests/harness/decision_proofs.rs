@@ -293,8 +293,8 @@ fn sign_echo(signer: ChargerId, counter: u32, claim: Claim) -> Arc<Statement> {
 fn proof_on_mixed_branches_does_not_suppress_the_true_one() {
     let (mut cooperative, proof, claim) = create_cooperative_with_proof();
     let mut statements = list_statements(&proof);
-    statements.retain(|statement| statement.signer != ORIGIN);
-    statements.push(sign_echo(ORIGIN, 1 << 20, Claim { hash: [7; 32], ..claim }));
+    statements.retain(|statement| statement.signer != ChargerId(5));
+    statements.push(sign_echo(ChargerId(5), 1 << 20, Claim { hash: [7; 32], ..claim }));
     let mixed_proof = DecisionProof { statements: StatementFlight::encode(&statements), ..proof };
     for survivor in SURVIVORS[..6].iter().copied().map(ChargerId) {
         assert_eq!(exchange_proofs(&mut cooperative, survivor, std::slice::from_ref(&mixed_proof)).len(), 1);
