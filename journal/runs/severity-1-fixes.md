@@ -36,18 +36,15 @@ The one of the charger found four, which are open too. The second and the last a
 | `desk_enrolled_member_sets_unset_clock` | Such a phone's key record names no member |
 | `future_entry_undoes_pruning_of_idle_valley` | `coverage.rs` takes that entry for a recent one |
 
-The tests also read the changed tests. These are weaker than before, and still are:
+The tests also read the changed tests. Four were weaker than before, and [are strict again](../bugs/0.6.0/weakened-checks-of-agreement.md). These still are:
 
-- The swarm's `check_agreement` lets a charger that has pruned stop its replay at a pruned citation.
-- The lifecycle swarm's `has_excluded_branch` would have excused [the proof beyond the seal](../bugs/0.6.0/decision-proof-beyond-the-seal.md).
-- `check_requires_a_tampered_entry_from_the_first_half_of_the_drain` shows only an inconclusive run, and `credit_is_conserved_if_the_office_ends_behind` asserts only the first inconclusive check.
 - `concurrent_key_changes` no longer covers joint keys under format 4.
 
 The test of a reading's rates expects `wrong_rate` again, unless the office states exactly the booked rate. With that statement the audit still passes, and lists the amount as `host_rate`: no signed record shows which entries are whose.
 
 ## New seeds
 
-After the last change to voting, 150 new seeds each of the main swarm and of three themes of the lifecycle swarm passed, as did 300 each of `split_validators`, `random_forks` and `honest_claims`. These failed earlier:
+After the last change to voting, 150 new seeds each of the main swarm and of three themes of the lifecycle swarm passed, as did 300 each of `split_validators`, `random_forks` and `honest_claims`. These failed earlier, and [their tests are repaired](../bugs/0.6.0/weakened-checks-of-agreement.md):
 
 | Swarm, seed | Failure | Cause |
 | --- | --- | --- |

@@ -9,7 +9,7 @@
 **Fix.** The office signs `WaiveTerminalHead` for an unsealed log whose ending is unknown, and then never reissues by that head. Validators drop the limit; a seal still binds them. It signs in two cases:
 
 - It lacks the cited head, no longer waits for it, and sees that more is decided than is final.
-- The charger is convicted, and no other copy of the office can have signed since the decision. Such a copy may have reissued the credit.
+- The charger is convicted or has forked, and no other copy of the office can have signed since the decision. Such a copy may have reissued the credit, so after a restore the branch stays unratified, which is a known issue.
 
 **Model.** The exemption from convergence now covers only entries beyond a seal. `UnwaivedTerminalHead` violates convergence, and `ReissueAfterWaiver` single booking. The model has no second copy that lacks the waiver.
 

@@ -15,6 +15,6 @@
 
 **Certificates.** 0.5.0 promised that no voting rule reads a certificate. That cannot hold together with equal ledgers: the certificate is the witness's only evidence, and a closed plan certifies nothing. So its signatures count as the accepts that they are, under the usual thresholds.
 
-**Cost.** While a log is unsettled, a quarter of the contacts repeat its proof, about 40 kB per valley. A proof that a seal excludes never settles, so it goes on as long as caches pass it around.
+**Cost.** While a log is unsettled, a quarter of the contacts repeat its proof, about 40 kB per valley. A proof that a seal excludes never settles, and caches would pass it around for good. So it carries its age, and is dropped after 60 days (`proof_that_is_never_settled_stops_circulating`).
 
 **What stays.** A proof of one log is one message. It cannot travel if it exceeds 256 KiB or the window, as when a fast quorum needs several padded statements. No test has a proof that is split by logs.

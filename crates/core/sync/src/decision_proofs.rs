@@ -29,7 +29,9 @@ pub const MAX_DECISION_PROOF_COUNT: usize = 8;
 const MAX_LOG_PROOF_COUNT: usize = 2;
 /// Holds a proof for each of about 25 valleys.
 const MAX_CACHE_BYTES: usize = 1 << 20;
-const MAX_PROOF_AGE_S: u64 = 7 * 86_400;
+const MAX_RETENTION_S: u64 = 7 * 86_400;
+/// Over all holders. A proof of a branch that the seal excludes is never settled, and would circulate for good.
+const MAX_PROOF_AGE_S: u32 = 60 * 86_400;
 /// A phone drops a proof after this many rejections. One may be a lie, or due to a record that the charger lacks.
 const MAX_REJECTION_COUNT: u8 = 3;
 /// One contact in this many ignores unconfirmed lengths, and one lets proofs exceed their share.
@@ -79,11 +81,14 @@ pub struct DecisionProof {
     pub openings: Vec<(ChargerId, Claim)>,
     /// Each with all its hashes.
     pub certificates: Vec<WireCertificate>,
+    /// The sum of the times for which its holders have kept it, each by its own clock.
+    pub age_s: u32,
 }
 
 impl DecisionProof {
+    /// It does not cover `age_s`.
     pub fn compute_hash(&self) -> Hash {
-        blake3::hash(&encode(self)).into()
+        blake3::hash(&encode(&(&self.lengths, &self.statements, &self.openings, &self.certificates))).into()
     }
 }
 
@@ -101,6 +106,12 @@ struct CachedProof {
     /// Empty at a phone.
     confirmed_lengths: DecisionOffer,
     rejection_count: u8,
+}
+
+impl CachedProof {
+    fn compute_age_s(&self, time: i64) -> u32 {
+        self.proof.age_s.saturating_add(u32::try_from(time.abs_diff(self.arrival_time)).unwrap_or(u32::MAX))
+    }
 }
 
 /// The proofs that a party relays.
@@ -159,7 +170,8 @@ impl DecisionCache {
         self.0.reverse();
         self.0.retain(|cached| {
             let mut lengths = cached.proof.lengths.iter();
-            let is_kept = time.abs_diff(cached.arrival_time) <= MAX_PROOF_AGE_S
+            let is_kept = time.abs_diff(cached.arrival_time) <= MAX_RETENTION_S
+                && cached.compute_age_s(time) <= MAX_PROOF_AGE_S
                 && byte_count + cached.byte_count <= MAX_CACHE_BYTES
                 && lengths.any(|(&log, length)| Some(length) > covered_lengths.get(&log) && is_needed(log, *length));
             if is_kept {
@@ -181,16 +193,16 @@ impl DecisionCache {
     }
 
     /// Sends the proofs that `offer` lacks. It is the phone's, which nobody has checked.
-    pub fn send_unoffered_proofs(&self, sender: &mut Sender, salt: &Salt, offer: &DecisionOffer) {
+    pub fn send_unoffered_proofs(&self, sender: &mut Sender, salt: &Salt, time: i64, offer: &DecisionOffer) {
         let ignores_offer = !self.0.is_empty() && ignores_unconfirmed_lengths(salt);
-        self.send_proofs(sender, salt, |log, length| {
+        self.send_proofs(sender, salt, time, |log, length| {
             ignores_offer || offer.get(&log).is_none_or(|&offered| offered < length || offered > self.get_length(log))
         });
     }
 
     /// Sends the proofs with a length for which `is_needed` holds, and which no proof sent before has confirmed. Confirmed
     /// ones go first, and otherwise `salt` selects the first.
-    pub fn send_proofs(&self, sender: &mut Sender, salt: &Salt, is_needed: impl Fn(ChargerId, u32) -> bool) {
+    pub fn send_proofs(&self, sender: &mut Sender, salt: &Salt, time: i64, is_needed: impl Fn(ChargerId, u32) -> bool) {
         if self.0.is_empty() || sender.get_wire_version() < Some(DECISION_WIRE_VERSION) {
             return;
         }
@@ -201,7 +213,10 @@ impl DecisionCache {
         let allows_large_proof = salt.derive_salt("large decision proofs").select_index(EXCEPTION_PERIOD) == 0;
         let (mut sent_lengths, mut sent_count) = (DecisionOffer::new(), 0);
         let mut log_proof_counts = BTreeMap::new();
-        for CachedProof { proof, byte_count, confirmed_lengths, .. } in proofs {
+        for cached @ CachedProof { proof, byte_count, confirmed_lengths, .. } in proofs {
+            let build_message = || {
+                Message::DecisionProof(DecisionProof { age_s: cached.compute_age_s(time), ..(**proof).clone() }.into())
+            };
             let is_new = |(&log, length)| {
                 Some(length) > sent_lengths.get(&log)
                     && log_proof_counts.get(&log) < Some(&MAX_LOG_PROOF_COUNT)
@@ -214,7 +229,7 @@ impl DecisionCache {
             if sent_count < MAX_DECISION_PROOF_COUNT
                 && *byte_count <= max_bytes
                 && proof.lengths.iter().any(is_new)
-                && sender.send_message(&Message::DecisionProof(proof.clone()))
+                && sender.send_message(&build_message())
             {
                 (sent_count, budget_bytes) = (sent_count + 1, budget_bytes.saturating_sub(*byte_count));
                 merge_offer(&mut sent_lengths, confirmed_lengths);

@@ -60,14 +60,15 @@ impl<'a> AbandonedLogs<'a> {
         let directory = replica.get_directory();
         let is_obstructed = |log| {
             let head = directory.find_successor_log(log).and_then(|successor| replica.find_cited_head(successor));
-            head.is_some_and(|head| match node.find_conviction(log) {
-                // Another copy of the office may have reissued the credit before the conviction.
-                Some(_) => {
-                    let number = directory.find_succession(log).map(|record| record.value.number);
-                    number.is_some_and(|number| RecordStatus::new(self.office).is_sole_signer_since(number))
-                        || IndexReservations::new(self.office).is_original_office()
+            head.is_some_and(|head| {
+                if node.find_conviction(log).is_none() && replica.get_held_length(log) < head.length {
+                    return node.get_decided_length(log) > replica.get_final_length(log);
                 }
-                None => !self.holds_head(log, head) && node.get_decided_length(log) > replica.get_final_length(log),
+                // Another copy of the office may have reissued the credit before it learned of the fork.
+                let number = directory.find_succession(log).map(|record| record.value.number);
+                (node.find_conviction(log).is_some() || !self.holds_head(log, head))
+                    && (number.is_some_and(|number| RecordStatus::new(self.office).is_sole_signer_since(number))
+                        || IndexReservations::new(self.office).is_original_office())
             })
         };
         let logs = directory.list_abandoned_logs().filter(|&log| {

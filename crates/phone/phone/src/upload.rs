@@ -115,7 +115,7 @@ impl Relay {
         let read_urgent = |number| self.records.get_urgent_record(number);
         sender.send_records(self.records.list_urgent_numbers(&lacking), read_urgent, &mut records, budget_bytes);
         sender.send_public_records(directory, &mut records, budget_bytes);
-        self.decisions.send_proofs(&mut sender, salt, |log, _| summary.requested_decisions.contains(&log));
+        self.decisions.send_proofs(&mut sender, salt, time, |log, _| summary.requested_decisions.contains(&log));
         let (missing, read_record) = (self.records.get_numbers() & &lacking, |number| self.records.get_record(number));
         let (deferred_start, deferred_bytes) =
             self.records.find_newest_suffix(&missing, policy.deferred_records.scale_bytes(window_bytes));

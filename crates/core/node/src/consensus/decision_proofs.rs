@@ -224,7 +224,7 @@ impl ConsensusContext<'_> {
         let certificates =
             self.consensus.counted_signatures.list_certificates(&directory.get_valleys().get_valley(valley).name);
         let certificates = certificates.iter().flat_map(|it| Certificate::verify(it.clone(), directory, |_, _| None));
-        Signatures { statements: statements.collect(), certificates: certificates.collect() }
+        Signatures { statements: statements.collect(), certificates: certificates.collect(), age_s: 0 }
     }
 
     /// Caches a proof of the part of `targets` that `signatures` reach and the node lacks, without the signatures that
@@ -286,8 +286,11 @@ impl ConsensusContext<'_> {
         });
         let certificates = proof.certificates.iter().take(MAX_CERTIFICATE_COUNT);
         let certificates = certificates.map(|it| Certificate::verify(it.clone(), directory, |_, _| None));
-        let signatures =
-            Signatures { statements: statements.collect(), certificates: certificates.collect::<Result<_, _>>()? };
+        let signatures = Signatures {
+            statements: statements.collect(),
+            certificates: certificates.collect::<Result<_, _>>()?,
+            age_s: proof.age_s,
+        };
         if self.cache_proof(valley, &targets, &signatures, time).is_none() {
             return Ok(false);
         }

@@ -27,6 +27,8 @@ type OpenedClaim = (ChargerId, VotePhase, Claim);
 pub(super) struct Signatures {
     pub statements: Vec<(Arc<Statement>, Vec<OpenedClaim>)>,
     pub certificates: Vec<Certificate>,
+    /// That of the proof which has brought them, or 0.
+    pub age_s: u32,
 }
 
 /// Lists the echoes and accepts of `statement` in `valley`, without those whose digest `find_hash` does not open.
@@ -112,7 +114,7 @@ impl ProofTally {
             }
         }
         let (statements, openings) = (StatementFlight::encode(statements), openings.into_iter().collect());
-        DecisionProof { lengths, statements, openings, certificates }
+        DecisionProof { lengths, statements, openings, certificates, age_s: signatures.age_s }
     }
 
     fn insert_claim(&mut self, key: (ChargerId, ChargerId, VotePhase), claim: Claim) {

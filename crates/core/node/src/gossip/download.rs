@@ -89,7 +89,7 @@ impl GossipView<'_> {
             sender.send_public_records(self.replica.get_directory(), &mut applied, budget_bytes);
             records.known.extend(applied.iter().flat_map(|run| old_applied.gaps(run)));
         }
-        self.consensus.get_decision_cache().send_unoffered_proofs(&mut sender, salt, &phone.decision_offer);
+        self.consensus.get_decision_cache().send_unoffered_proofs(&mut sender, salt, time, &phone.decision_offer);
         let shares = [policy.latest_records, policy.requested_records];
         self.send_records(&mut sender, phone, &mut records, salt, shares, policy.prefers_local_records);
         let floor_bytes = sender.count_remaining_bytes() - sender.allot_bytes(policy.branches);

@@ -1,5 +1,6 @@
 //! Entries that lost validators have made final at one charger only.
 
+use std::borrow::Cow;
 use std::sync::{Arc, LazyLock};
 
 use cowbridge_fba::QuorumSet;
@@ -7,14 +8,16 @@ use cowbridge_harness::{Branch, Cooperative, Founding, ScriptedCharger, Scripted
 use cowbridge_node::Node;
 use cowbridge_office::{ChargerLifecycle, LogAbandoner, Replacements};
 use cowbridge_protocol::codec::{decode, encode};
-use cowbridge_protocol::{ChargerId, Claim, DriverId, Operation, Scope, Statement};
+use cowbridge_protocol::{ChargerId, Claim, DriverId, Operation, Scope, SegmentWriter, Statement};
 use cowbridge_storage::{Disk, MemoryDisk};
 use cowbridge_sync::{
     DEFAULT_WINDOW_BYTES, DecisionProof, MAX_DECISION_PROOF_COUNT, Message, StatementFlight, Summary,
 };
 
 use crate::certificates::{self, DISTANT, FOUNDING, certify_claims, list_chargers};
-use crate::successor_logs::{REACHABLE, SELLER, abandon_logs, run_days, spend_transfer_of_lost_quorum};
+use crate::successor_logs::{
+    REACHABLE, SELLER, abandon_logs, get_reissued_wh, run_days, spend_transfer_of_lost_quorum,
+};
 
 /// Of the nine validators of valley 0. With one more they are a fast quorum.
 const LOST: [u32; 6] = [0, 1, 2, 3, 4, 5];
@@ -175,23 +178,42 @@ fn certificate_is_ratified_without_the_statements_of_its_signers() {
     assert_final_everywhere(&cooperative, &survivors, origin, branch.get_claim(3));
 }
 
-/// The origin then writes more entries than its guard holds, and loses them. Its successor cites their head.
+/// The origin then writes more entries than its guard holds, and loses them before or after its terminal entry. Its
+/// successor cites their head. They come back after the office's waiver.
 #[test]
 fn decision_spreads_although_the_cited_head_is_lost() {
-    let (mut cooperative, origin) = (create_running_cooperative(), ChargerId(8));
-    let claim = finalize_on_echoes(&mut cooperative, origin);
-    for index in 0..2_000 {
-        let (time, node) = (cooperative.time, get_node(&mut cooperative, origin));
-        node.append_entry(vec![Operation::OpenAccount { driver: DriverId(100 + index) }], &[], time).unwrap();
-        node.persist_own_log().unwrap();
+    for has_terminal_entry in [false, true] {
+        let (mut cooperative, origin) = (create_running_cooperative(), ChargerId(8));
+        let claim = finalize_on_echoes(&mut cooperative, origin);
+        for index in 0..2_000 {
+            let (time, node) = (cooperative.time, get_node(&mut cooperative, origin));
+            node.append_entry(vec![Operation::OpenAccount { driver: DriverId(100 + index) }], &[], time).unwrap();
+            node.persist_own_log().unwrap();
+        }
+        Replacements::new(&mut cooperative.office).set_retiring_chargers(LOST.map(ChargerId).into());
+        Replacements::new(&mut cooperative.office).set_destroyed_chargers(LOST.map(ChargerId).into());
+        let successor = abandon_logs(&mut cooperative, list_chargers(0..9));
+        if has_terminal_entry {
+            cooperative.send_courier_to_office();
+            cooperative.run_relay_contact(origin);
+            cooperative.replace_courier();
+            assert_eq!(cooperative.machines[origin].charger.get_id(), successor);
+        }
+        let replica = cooperative.machines[origin].get_node().get_replica();
+        let segments = replica.read_segments(origin, 0, replica.get_held_length(origin));
+        let lost_entries = SegmentWriter::encode_all(&Vec::from_iter(segments.map(Cow::into_owned)));
+        cooperative.machines[origin].replace_data_disk(MemoryDisk::new());
+        run_days(&mut cooperative, 1, &SURVIVORS[..6]);
+        abandon_logs(&mut cooperative, [successor]);
+        run_days(&mut cooperative, 2, &SURVIVORS[..6]);
+        run_days(&mut cooperative, 3, &SURVIVORS);
+        assert_final_everywhere(&cooperative, &SURVIVORS, origin, claim);
+
+        get_node(&mut cooperative, RELAY).receive_segments(&lost_entries).unwrap();
+        run_days(&mut cooperative, 2, &SURVIVORS);
+        assert!(cooperative.office.get_node().get_replica().get_held_length(origin) > 2_000);
+        assert_eq!(get_reissued_wh(&cooperative, origin), 0, "has_terminal_entry={has_terminal_entry}");
     }
-    cooperative.machines[origin].replace_data_disk(MemoryDisk::new());
-    abandon_valley(&mut cooperative);
-    let successor = cooperative.office.get_node().get_replica().get_directory().find_current_log(origin);
-    abandon_logs(&mut cooperative, [successor]);
-    run_days(&mut cooperative, 2, &SURVIVORS[..6]);
-    run_days(&mut cooperative, 3, &SURVIVORS);
-    assert_final_everywhere(&cooperative, &SURVIVORS, origin, claim);
 }
 
 fn destroy_valley(cooperative: &mut Cooperative) {
@@ -335,6 +357,21 @@ fn no_damage_completes_a_proof_that_lacks_a_statement() {
     assert_eq!(exchange_proofs(&mut cooperative, RELAY, std::slice::from_ref(&proof)), [proof]);
 }
 
+/// Three chargers pass the proof around, and none hears the other validators.
+#[test]
+fn proof_that_is_never_settled_stops_circulating() {
+    let (mut cooperative, proof, _) = create_cooperative_with_proof();
+    let mut proofs = vec![proof];
+    for (day, relay) in (0..=70).step_by(5).zip([9, 10, 11].map(ChargerId).into_iter().cycle()) {
+        let time = cooperative.time;
+        get_node(&mut cooperative, relay).commit(time).unwrap();
+        exchange_proofs(&mut cooperative, relay, &proofs);
+        cooperative.time += 5 * 86_400;
+        proofs = exchange_proofs(&mut cooperative, relay, &[]);
+        assert_eq!(proofs.len(), usize::from(day < 60), "day={day}");
+    }
+}
+
 /// Charger 9 gives `proofs` to the courier. Returns the length of the origin that the courier has offered before.
 fn give_proofs_to_courier(cooperative: &mut Cooperative, proofs: &[DecisionProof]) -> Option<u32> {
     let (plug_in, courier) = (cooperative.plan_plug_in(0), &mut cooperative.courier);
@@ -358,7 +395,8 @@ fn proof_above_a_quarter_of_the_window_travels() {
     give_proofs_to_courier(&mut cooperative, &[large_proof]);
     cooperative.window_bytes = 250_000;
     (0..20).for_each(|_| assert!(cooperative.run_relay_contact(RELAY).outcome.is_synced));
-    assert_eq!(exchange_proofs(&mut cooperative, RELAY, &[]), [proof]);
+    let hashes = Vec::from_iter(exchange_proofs(&mut cooperative, RELAY, &[]).iter().map(DecisionProof::compute_hash));
+    assert_eq!(hashes, [proof.compute_hash()]);
 }
 
 /// The false proof has the greatest length, and no signature.
@@ -372,7 +410,8 @@ fn phone_drops_a_false_proof_and_carries_the_true_one_beside_it() {
     cooperative.run_relay_contact(DISTANT);
     assert_eq!(give_proofs_to_courier(&mut cooperative, &[]), Some(u32::MAX));
     (0..2).for_each(|_| _ = cooperative.run_relay_contact(RELAY));
-    assert_eq!(exchange_proofs(&mut cooperative, RELAY, &[]), [proof]);
+    let hashes = Vec::from_iter(exchange_proofs(&mut cooperative, RELAY, &[]).iter().map(DecisionProof::compute_hash));
+    assert_eq!(hashes, [proof.compute_hash()]);
     assert_eq!(give_proofs_to_courier(&mut cooperative, &[]), Some(claim.length));
 }
 

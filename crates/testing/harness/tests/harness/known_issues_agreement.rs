@@ -12,7 +12,7 @@ use crate::successor_logs::{
     ALL, DRIVER, REACHABLE, SELLER, abandon_cut_off_quorum, append_transfer, create_running_cooperative,
     get_reissued_wh, run_days, sell_on_both_branches,
 };
-use crate::terminal_seals::{compute_excess_wh_after_return, lose_validator_data};
+use crate::terminal_seals::{compute_excess_wh_after_return, converges_after_early_conviction, lose_validator_data};
 
 static EIGHT_CHARGERS: LazyLock<Founding> = LazyLock::new(|| Founding::new(8));
 
@@ -65,6 +65,14 @@ fn cut_off_quorum_finalizes_no_sale_of_reissued_credit() {
         .map(|index| cooperative.machines[index].list_final_payments(SELLER).iter().any(|payment| payment.1 == DRIVER));
     assert!(!control, "control");
     assert!(!has_sale, "no charger holds a sale of reissued credit as final");
+}
+
+/// The restored office cannot know that the lost one has reissued nothing.
+#[test]
+#[should_panic(expected = "the other branch becomes final everywhere")]
+fn other_branch_converges_after_a_restore_and_an_early_conviction() {
+    assert!(converges_after_early_conviction(false), "control");
+    assert!(converges_after_early_conviction(true), "the other branch becomes final everywhere");
 }
 
 /// The treasurer resumes although the seal has not come back. The control has it.

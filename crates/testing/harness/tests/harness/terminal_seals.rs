@@ -148,25 +148,27 @@ fn charger_that_holds_the_seal_follows_no_uninformed_validators_to_the_other_bra
     assert_cap_holds(&mut cooperative);
 }
 
-/// The new validators hold the cited head before the witness returns. The office hears of the fork first.
-#[test]
-fn other_branch_becomes_final_everywhere_if_the_conviction_precedes_the_reissue() {
+/// The new validators hold the cited head before the witness 7 returns, and the office hears of the fork first. Returns
+/// whether the other branch becomes final everywhere.
+pub fn converges_after_early_conviction(is_office_restored: bool) -> bool {
     let mut cooperative = sell_on_other_branch(&[7]);
     let claim = cooperative.machines[7].get_node().get_replica().get_final_claim(SELLER);
     abandon_cut_off_quorum(&mut cooperative);
     cooperative.send_courier_to_office();
     cooperative.gossip_among(&[3, 4, 5, 6].map(ChargerId));
+    if is_office_restored {
+        restore_records_alone(&mut cooperative);
+    }
     run_days(&mut cooperative, 4, &[3, 5, 6, 7]);
     assert_eq!(get_reissued_wh(&cooperative, SELLER), 0);
-    for index in [3, 5, 6] {
-        assert_eq!(
-            cooperative.machines[index].get_node().get_replica().get_final_claim(SELLER),
-            claim,
-            "charger={index}"
-        );
-    }
-    assert_eq!(Some(get_final_claim(&cooperative)), claim);
     assert_cap_holds(&mut cooperative);
+    let nodes = [3, 5, 6].map(|index| cooperative.machines[index].get_node());
+    nodes.into_iter().chain([cooperative.office.get_node()]).all(|it| it.get_replica().get_final_claim(SELLER) == claim)
+}
+
+#[test]
+fn other_branch_becomes_final_everywhere_if_the_conviction_precedes_the_reissue() {
+    assert!(converges_after_early_conviction(false));
 }
 
 fn get_final_claim(cooperative: &Cooperative) -> Claim {
