@@ -10,6 +10,6 @@
 
 **Test.** `validators_prune_the_records_of_an_idle_valley_and_fetch_them_when_it_sells_again` in the harness's `pruned_records.rs`.
 
-**Cost.** One pass over a validated valley's logs per idle step of the snapshot job. A valley that sells less often than every five weeks can cause a fetch per sale, until a complete snapshot is certified. One whose chargers all date their entries over five weeks early counts as idle, and gets its first complete snapshot only after that is corrected. As in 0.5.0, the records after an idle valley's snapshot are not pruned.
+**Cost.** One pass over a validated valley's logs per idle step of the snapshot job. A valley that sells less often than every five weeks can cause a fetch per sale, until a complete snapshot is certified. One whose chargers all date their entries over five weeks early counts as idle, and gets its first complete snapshot only after that is corrected. The records after its snapshot are [another bug](idle-valley-ends-pruning.md).
 
 **Options rejected.** The round of the valley's certificate as the sign of activity: certificates are only in memory. A checkpoint that replaces only the snapshot: that changes the rank of certificates, on which old and new validators must agree.

@@ -28,15 +28,15 @@ impl Replica {
         self.records.sparse.contains(&number)
     }
 
-    /// Returns the records that the node does not request.
+    /// Returns the records that the node does not request in `round`.
     ///
     /// One valley's snapshot says nothing of the records that another valley needs. So a sparse record counts only if it is
     /// known to be dead or kept, in every applied valley and for the charger itself.
-    pub(crate) fn collect_known_records(&self) -> RecordSet {
+    pub(crate) fn collect_known_records(&self, round: u32) -> RecordSet {
         if !self.has_sparse_records() {
             return self.records.held.clone();
         }
-        &self.records.held | &subtract_records(&self.collect_waived_records(), &self.collect_unavailable_records())
+        &self.records.held | &subtract_records(&self.collect_waived_records(round), &self.collect_unavailable_records())
     }
 
     /// Returns a number, at least `previous_end`, below which other validators probably hold the same records.

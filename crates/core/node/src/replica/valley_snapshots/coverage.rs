@@ -12,6 +12,8 @@ use super::SNAPSHOT_INTERVAL_ROUNDS;
 use crate::Replica;
 
 const COMPLETE_FORMAT: LedgerFormat = LedgerFormat::VERSION_5;
+/// Ten weeks. A valley that sells more often gets snapshots, and so never makes a node fetch pruned records again.
+const IDLE_ROUNDS: u32 = 2 * SNAPSHOT_INTERVAL_ROUNDS;
 
 pub(in crate::replica) fn collect_runs(runs: impl IntoIterator<Item = Range<RecordNumber>>) -> RecordSet {
     runs.into_iter().filter(|run| !run.is_empty()).collect()
@@ -78,6 +80,15 @@ impl Replica {
             && (self.find_certified_snapshot(valley).is_some() || logs.iter().any(|&log| self.get_held_length(log) > 0))
     }
 
+    /// Returns whether `valley` has had neither a snapshot nor an entry for [`IDLE_ROUNDS`], as if its chargers are convicted
+    /// or switched off. Only an entry can bring its next snapshot, and the node then fetches its records again.
+    pub(crate) fn is_idle_valley(&self, valley: ValleyIndex, current_round: u32) -> bool {
+        let logs = self.directory.get_valleys().get_valley(valley).logs.iter();
+        let entry_rounds = logs.filter_map(|&log| Some(self.get_prefix(log)?.get_minute() / ROUND_MINUTES));
+        let snapshot_round = self.find_certified_snapshot(valley).map(|snapshot| snapshot.scope.round);
+        snapshot_round.into_iter().chain(entry_rounds).all(|round| current_round.abs_diff(round) >= IDLE_ROUNDS)
+    }
+
     /// Returns whether the next snapshot of `valley` is complete, and can be certified. Only a checkpoint with new entries
     /// names a new snapshot, so a valley without an entry within an interval of `round` keeps the one that it has.
     pub(crate) fn expects_complete_snapshot(&self, valley: ValleyIndex, round: u32) -> bool {
@@ -87,12 +98,12 @@ impl Replica {
             && entry_rounds.any(|entry_round| round.abs_diff(entry_round) < SNAPSHOT_INTERVAL_ROUNDS)
     }
 
-    /// Returns the sparse records that every active valley accounts for. Only its validators need the records for a valley's
-    /// first snapshot, or for its first complete one.
-    pub(in crate::replica) fn collect_waived_records(&self) -> RecordSet {
+    /// Returns the sparse records that every active valley accounts for, unless it is idle. Only its validators need the
+    /// records for a valley's first snapshot, or for its first complete one.
+    pub(in crate::replica) fn collect_waived_records(&self, round: u32) -> RecordSet {
         let mut waived = self.records.sparse.clone();
         for (valley, catalog) in self.list_catalogs().filter(|&(valley, _)| self.is_active_valley(valley)) {
-            if catalog.is_validated || catalog.get_newest().is_some() {
+            if (catalog.is_validated || catalog.get_newest().is_some()) && !self.is_idle_valley(valley, round) {
                 waived = &waived & &self.collect_accounted_records(valley, catalog.requires_complete);
             }
         }
