@@ -15,6 +15,7 @@ use cowbridge_storage::{Disk, MemoryDisk};
 use cowbridge_sync::{Refusal, VoucherResult};
 
 use crate::pruning::{SMALL_BUDGET_BYTES, apply_budget};
+use crate::store_versions::{read_version, restart_with_format};
 use crate::successor_logs::abandon_logs;
 use crate::valley_snapshots::{
     NEWCOMER, REMOTE, ROUND_S, RUNNING, SELLER, VALIDATORS, empty_data_directory, get_replica, get_valley,
@@ -375,4 +376,38 @@ fn successor_log_keeps_its_pruned_grants_when_it_is_indexed_again() {
     let replica = machine.get_node().get_replica();
     assert_eq!((replica.get_own_log(), replica.get_held_records().contains(&grant)), (Some(successor), false));
     assert_eq!(RecordLookup::new(replica).find_grant_record(DRIVER), Some(grant));
+}
+
+#[test]
+fn state_that_a_trial_cannot_store_is_restored_after_pruning_and_after_a_start_from_a_snapshot() {
+    for has_pruned in [true, false] {
+        let (mut cooperative, dead_record) = create_certified_history(&FOUNDINGS[1], |_| {});
+        if has_pruned {
+            (0..4).for_each(|_| run_round(&mut cooperative, &[SELLER, NEWCOMER]));
+            prune_records(&mut cooperative, &[NEWCOMER], dead_record);
+        } else {
+            run_trips_without_entries(&mut cooperative, &RUNNING, NEWCOMER, 3);
+            assert!(get_replica(&cooperative, NEWCOMER).get_start_length(REMOTE) > 0);
+        }
+        restart_with_format(&mut cooperative, NEWCOMER, LedgerFormat::VERSION_4);
+        let operations = vec![Operation::SelectSigning { minute_offset: Some(0) }];
+        cooperative.machines[REMOTE].charger.get_node_mut().append_entry(operations, &[], cooperative.time).unwrap();
+        let chargers = [&RUNNING[..], &[NEWCOMER]].concat();
+        (0..2).for_each(|_| run_round(&mut cooperative, &chargers));
+        let encode_state = |cooperative: &Cooperative, id| {
+            let replica = get_replica(cooperative, id);
+            replica.get_checked_state(REMOTE).unwrap().encode_canonical(replica).unwrap()
+        };
+        assert_eq!(encode_state(&cooperative, NEWCOMER), encode_state(&cooperative, REMOTE));
+        // Each eviction of an account forces a snapshot.
+        cooperative.machines[NEWCOMER].charger.tuning.max_resident_account_count = 0;
+        cooperative.run_relay_contact(NEWCOMER);
+        assert_eq!(read_version(&cooperative.machines[NEWCOMER], "snapshot"), Some(4));
+
+        restart_with_format(&mut cooperative, NEWCOMER, LedgerFormat::VERSION_5);
+        cooperative.buy_energy(DRIVER, NEWCOMER, 100).unwrap();
+        (0..2).for_each(|_| run_round(&mut cooperative, &chargers));
+        assert_eq!(encode_state(&cooperative, NEWCOMER), encode_state(&cooperative, REMOTE), "has_pruned={has_pruned}");
+        assert_eq!(cooperative.machines[NEWCOMER].get_node().get_status().recovering_log_count, 0);
+    }
 }

@@ -16,7 +16,7 @@ use crate::trips::{buy_energy_wh, create_commuter, deliver_transfers, sum_in_tra
 const READER: ChargerId = ChargerId(0);
 
 /// Restarts `id` as a release that writes at most `format`, as in a trial above that release.
-fn restart_with_format(cooperative: &mut Cooperative, id: ChargerId, format: LedgerFormat) {
+pub fn restart_with_format(cooperative: &mut Cooperative, id: ChargerId, format: LedgerFormat) {
     let (mut network, machine) = (cooperative.founding.network.clone(), &mut cooperative.machines[id]);
     network.directory.set_release(Release { format, ..Release::get_current() });
     let (data, secure) = (machine.data.copy_contents(), machine.secure.copy_contents());
@@ -24,7 +24,7 @@ fn restart_with_format(cooperative: &mut Cooperative, id: ChargerId, format: Led
 }
 
 /// Returns the store version of the first frame of `file`.
-fn read_version(machine: &Machine, file: &str) -> Option<u8> {
+pub fn read_version(machine: &Machine, file: &str) -> Option<u8> {
     read_frames(&machine.data.read(file).unwrap()).0.first().map(|payload| payload[0])
 }
 
