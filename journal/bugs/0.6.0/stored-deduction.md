@@ -18,7 +18,7 @@
 - An amount that the sales cannot give is refused, because a close may arrive between the alarm and the command.
 - If only an estimate separates a sale from the host at its signed date, the alarm names that host and `first_entry`. The drivers' amount pays that host, also after the close.
 
-**Tests.** `book_model::payout_histories`, two new ones in `signed_pricing`, and the four scripts.
+**Tests.** `book_model::payout_histories`, two new ones in `signed_pricing`, and the four scripts. Without the fixes, 13 of the model's 16 default seeds fail. Of 400 further seeds, one failed because the model had skipped the state between two imports; with that repaired, it and 200 new ones pass. Earlier runs had shown errors of the model too: implied closes, replacement grants, the second of a price change, and an audit at a retired charger.
 
 **Cost.** One row per sale with two dates, and one indexed query per log with new sales and per late close. A change reads that log's disputed and decided sales again. Not measured at full size.
 

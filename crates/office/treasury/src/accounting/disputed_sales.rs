@@ -352,7 +352,8 @@ impl<'a> DisputedSales<'a> {
     }
 
     fn format_question(self, name: &str, sales: &[AssessedSale]) -> Result<String> {
-        let decimal_places = Prices::new(self.treasury).get_currency()?.decimal_places;
+        // A sale's host can be disputed before the first price, when all amounts are 0.
+        let decimal_places = Prices::new(self.treasury).find_currency()?.map_or(0, |it| it.decimal_places);
         let [charger_due, driver_due] = sum_due_amounts_minor(sales).map(|it| format_decimal(it, decimal_places));
         let Session { charger, sequence, .. } = sales[sales.len() - 1].row.session;
         let reference = self.allocate_reference(format!("SALES-{}-{sequence}", charger.to_index()))?;

@@ -219,12 +219,14 @@ impl History {
             self.name_count += 1;
             payee = format!("Name {}", self.name_count);
             self.move_earnings(&chargers, &payee, "yes");
+            let rates = self.model.own_rates.get(&former_payee).cloned().unwrap_or_default();
+            self.model.own_rates.insert(payee.clone(), rates);
+            self.model.remove_lapsed_amounts();
         }
         if chargers.len() == 2 && self.random.random() {
             self.move_earnings(&[4], &former_payee, "");
+            self.model.own_rates.remove(&payee);
         } else {
-            let rates = self.model.own_rates.get(&former_payee).cloned().unwrap_or_default();
-            self.model.own_rates.insert(payee.clone(), rates);
             self.payees.retain(|it| *it != former_payee);
         }
         self.payees.push(payee);
