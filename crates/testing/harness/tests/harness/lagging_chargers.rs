@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use cowbridge_fba::{EchoRule, QuorumSet};
-use cowbridge_harness::{Branch, Cooperative, Founding, ScriptedPhone, open_empty_office, run_contact};
+use cowbridge_harness::{Branch, Cooperative, Founding, OPENING_WH, ScriptedPhone, open_empty_office, run_contact};
 use cowbridge_node::{Replica, ValleyState};
 use cowbridge_phone::PlugIn;
 use cowbridge_protocol::{Accusation, ChargerId, DriverId, SegmentWriter};
@@ -172,6 +172,43 @@ fn charger_that_restarts_before_each_visit_notices_its_growing_backlog() {
 #[test]
 fn charger_whose_visits_come_in_bursts_notices_its_growing_backlog() {
     check_overload(448, 20, 3_000, false);
+}
+
+/// Each of [`LOGS`] ends in a transfer of 7,000 Wh to `QUIET`, for the driver with its index. `QUIET` has had two windows,
+/// which hold less than one of those logs.
+fn create_transfers_after_backlog() -> Cooperative {
+    const SEQUENCE: u32 = 4_000;
+    let (mut cooperative, mut branches) = create_cooperative(1);
+    for (driver, branch) in (0..).map(DriverId).zip(&mut branches) {
+        branch.append_filler(SEQUENCE, 0);
+        branch.append_transfer(driver, QUIET, 7_000);
+    }
+    extend_logs(&mut cooperative, &mut branches, SEQUENCE + 1);
+    let node = cooperative.machines[QUIET].charger.get_node_mut();
+    (0..3).for_each(|valley| node.force_valley_state(&format!("valley-{valley}"), Some(ValleyState::Followed)));
+    (0..2).for_each(|_| visit_quiet_charger(&mut cooperative, 8_000));
+    assert!(LOGS.iter().all(|&log| get_replica(&cooperative).get_held_length(log) < SEQUENCE));
+    cooperative
+}
+
+fn drain_escrow(cooperative: &mut Cooperative, driver: u32) -> u32 {
+    cooperative.buy_energy(DriverId(driver), QUIET, 400_000).map_or(0, |receipt| receipt.terms.paid_wh)
+}
+
+#[test]
+fn transfers_from_other_valleys_precede_the_backlog_and_none_is_lost_or_repeated() {
+    let mut cooperative = create_transfers_after_backlog();
+    assert_eq!([0, 1].map(|driver| drain_escrow(&mut cooperative, driver)), [OPENING_WH + 7_000; 2]);
+    visit_quiet_charger(&mut cooperative, DEFAULT_WINDOW_BYTES);
+    assert_eq!([0, 1, 2].map(|driver| drain_escrow(&mut cooperative, driver)), [0, 0, OPENING_WH + 7_000]);
+}
+
+/// An open bug. A transfer list omits the transfers within its valley.
+#[test]
+#[should_panic(expected = "a transfer from the own valley precedes the backlog")]
+fn transfer_from_the_own_valley_precedes_the_backlog() {
+    let amount_wh = drain_escrow(&mut create_transfers_after_backlog(), 2);
+    assert_eq!(amount_wh, OPENING_WH + 7_000, "a transfer from the own valley precedes the backlog");
 }
 
 #[test]
