@@ -1,0 +1,23 @@
+# A weekly charger ignored the transfer lists that it had received
+
+**Who found it.** `sim` on a small `weekly`, after [the rule for overloaded chargers](overloaded-chargers.md).
+
+**How it showed.** Of 49 transfers from other valleys to chargers with one visit a week, 40 arrived more than one visit late, although certificates and their lists now went first.
+
+**Cause.** A charger read a list only if it held that valley as certified. Nearly all transfers come from the nearest valleys, which it follows however far it lags in them. So it waited for every earlier entry.
+
+**Fix.** It also reads the list of any other valley than its own, if it lacks entries under that certificate.
+
+**What failed.** The first version read the own valley's list too. That list omits the transfers within the valley, so the charger took them for absent, and would have passed over them for good. The test of the own valley showed it, by passing where it had to fail.
+
+**Tests.** `transfers_from_other_valleys_precede_the_backlog_and_none_is_lost_or_repeated` and `charger_that_lags_in_a_followed_or_applied_valley_takes_its_transfers_and_requests_from_the_list_once`.
+
+**Cost.** No bytes. A charger that lags decrypts each new list, and rewrites `certified-transfers` at most once a round or per transfer to itself.
+
+## Measurements
+
+`weekly --seed 11 --chargers 80 --window-bytes 120000 --days 21 --drain-days 7 --low-traffic-share 0.12`, one run each.
+
+TABLE
+
+**Open: the own valley.** Its transfers need its entries, and here a week of those and their statements can exceed the window. Listing them would add most transfers to the lists of every download, and change what validators sign. That was not built. `transfer_from_the_own_valley_precedes_the_backlog` is the expected failure.
