@@ -211,6 +211,24 @@ fn transfer_from_the_own_valley_precedes_the_backlog() {
     assert_eq!(amount_wh, OPENING_WH + 7_000, "a transfer from the own valley precedes the backlog");
 }
 
+/// An open bug. Entries and statements fill a short download, and its share for checkpoints holds one certificate or none.
+#[test]
+#[should_panic(expected = "a visitor with short windows brings every certificate")]
+fn visitor_with_short_windows_brings_every_certified_head() {
+    let [control, lengths] = [false, true].map(|is_short| {
+        let (mut cooperative, valley_bytes) = create_backlog(8, 384, 384);
+        let window_bytes = if is_short { valley_bytes / 3 } else { DEFAULT_WINDOW_BYTES };
+        cooperative.replace_courier();
+        let plug_in = PlugIn { window_bytes, ..cooperative.plan_plug_in(0) };
+        let exchange = run_contact(&mut cooperative.courier, &mut cooperative.machines[0].charger, plug_in, usize::MAX);
+        assert!(exchange.outcome.is_synced, "{exchange:?}");
+        visit_quiet_charger(&mut cooperative, DEFAULT_WINDOW_BYTES);
+        LOGS.map(|log| get_replica(&cooperative).get_certified_length(log))
+    });
+    assert_eq!(control, [384; 3], "control");
+    assert_eq!(lengths, [384; 3], "a visitor with short windows brings every certificate");
+}
+
 #[test]
 fn accusations_that_each_cost_a_replay_convict_at_the_next_visit() {
     let (mut cooperative, mut branches) = create_cooperative(1);
