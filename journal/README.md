@@ -44,6 +44,7 @@ One file per design decision, by area: the problem, every option with its number
 - [Downloads by destination](decisions/gossip/download-destination.md)
 - [What a quiet charger gets first](decisions/gossip/quiet-chargers.md)
 - [Certificates for chargers that lag](decisions/gossip/lagging-chargers.md)
+- [A third look at the uploads to quiet chargers](decisions/gossip/quiet-upload-order.md)
 - [Catching up on a year in bounded memory](decisions/gossip/catch-up.md)
 - [The office relays for online phones](decisions/gossip/online-phones.md)
 - [Bytes per session](decisions/gossip/log-encoding.md)

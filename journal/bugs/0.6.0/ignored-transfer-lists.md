@@ -18,6 +18,12 @@
 
 `weekly --seed 11 --chargers 80 --window-bytes 120000 --days 21 --drain-days 7 --low-traffic-share 0.12`, one run each.
 
-TABLE
+| Transfers at most one visit late | From other valleys | From the own valley |
+| --- | --- | --- |
+| Before | 9 of 49 | Not recorded |
+| The first version | 35 of 49 | 13 of 31 |
+| The fix, together with the denser summaries and statements and the downloads by destination | 32 of 49 | 25 of 31 |
+
+The other 17 were not traced. A certificate is days older than finality, and a visitor may have an older one still. Every proof and revocation was on time, and `check` passed.
 
 **Open: the own valley.** Its transfers need its entries, and here a week of those and their statements can exceed the window. Listing them would add most transfers to the lists of every download, and change what validators sign. That was not built. `transfer_from_the_own_valley_precedes_the_backlog` is the expected failure.

@@ -40,4 +40,5 @@ No order lets such a charger keep up with the entries while sales go on. It gets
 
 - **Heads cost entries.** On Thin, one certificate of each valley takes most of a window or more, so the quiet chargers end with far fewer entries. Its checks of promise 6 are inconclusive, because those chargers write entries until the end.
 - **Large proofs.** Without the rule for them, seven of the 12 lacked the proof of a double vote. With it, every charger has every proof.
-- **Open: transfers from other valleys reach a weekly charger no sooner.** The cause was not traced.
+- **Transfers from other valleys reached a weekly charger no sooner,** because it [ignored their lists](ignored-transfer-lists.md).
+- **Open: at full size, [the visitors lack the certificates](visitors-lack-certificates.md).**
