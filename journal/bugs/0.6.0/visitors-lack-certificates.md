@@ -12,6 +12,10 @@
 - A download gives checkpoints a 64th of the window, which is one certificate of 40, and half of what the latest updates leave. The mean was 12 kB, proposals and lists included. All certificates take 132 kB.
 - Downloads stay full long after the last sale: 91% of the windows on day 9, and 62% in the last 12 hours.
 
+Two chargers failed `equal_ledgers` too, and did end behind. One had 11 visits, whose 2.75 MB cannot hold 511,521 entries of 5.9 B. `sim` would have called both inconclusive: only a cluster adds a row of `progress.csv` at the end, which repeats the previous one if the last visit was the first of its day. The check stays as it is.
+
+With the denser summaries and statements and the downloads by destination, the same two fail it, and five fail in their heads. One of the two then held every entry, with all but four final, but had applied only 503,654: its own valley waited for office records.
+
 ## Proxies
 
 Each leaves its least visited chargers only a few drivers, with 15 to 44 visits in all.

@@ -31,15 +31,9 @@ impl Drain {
         rows.sort_by_key(|row| row.time);
         let get_counts = |row: &Progress| (row.held_entry_count, row.final_entry_count);
         for row in rows {
-            if let Some(previous) = last_rows[row.observer] {
-                if get_counts(previous) != get_counts(row) {
-                    change_times[row.observer] = Some(row.time);
-                } else if drain_times[row.observer].is_some_and(|[_, last]| last <= previous.time) {
-                    // A cluster writes a row at the end of the run. Without a contact since `previous`, it cannot differ.
-                    continue;
-                }
+            if last_rows[row.observer].replace(row).is_some_and(|previous| get_counts(previous) != get_counts(row)) {
+                change_times[row.observer] = Some(row.time);
             }
-            last_rows[row.observer] = Some(row);
         }
         let entry_count = run.count_final_entries();
         let find_entry_reason = |charger: ChargerId| {

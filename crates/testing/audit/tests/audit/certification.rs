@@ -48,16 +48,8 @@ fn charger_that_lacks_entries_fails_once_nothing_changes_whatever_the_counters()
 #[test]
 fn charger_that_lacks_entries_after_a_short_drain_is_inconclusive_and_named() {
     type EditRun = fn(&mut Scenario, &mut RunRecord);
-    let shortenings: [(&str, EditRun); 4] = [
+    let shortenings: [(&str, EditRun); 3] = [
         ("charger_id=C2 was still catching up", |_, record| add_progress(record, [1, 2])),
-        // The last contact has brought entries, and the row at the end of the run repeats its counts.
-        ("charger_id=C2 was still catching up", |scenario, record| {
-            add_progress(record, [1, 2]);
-            let last_row = record.progress.last_mut().unwrap();
-            last_row.time = scenario.contacts.iter().rfind(|it| it.charger == OBSERVER).unwrap().time;
-            let end_row = Progress { time: last_row.time + 1, ..*last_row };
-            record.progress.push(end_row);
-        }),
         ("charger_id=C2 has window_bytes=15 in all", |scenario, _| {
             scenario.contacts.iter_mut().filter(|it| it.charger == OBSERVER).for_each(|it| it.window_bytes = 1);
         }),
