@@ -15,3 +15,12 @@
 | Lifecycle with abandonments, 83150 | It took a right refusal of an enrolment for a failure | The refusal passes only if the valley's set has no quorum of active chargers |
 
 Both seeds are now in the default run. None of this changes the product.
+
+## New seeds
+
+With these checks and [the limit on accepts](accept-beyond-the-seal.md), 1,100 new seeds of the lifecycle with abandonments ran, 300 of each other theme, 150 of the main swarm, and 300 each of `split_validators`, `random_forks` and `honest_claims`. Two of the first failed, and were shrunk:
+
+| Seed | Shrunk script | Cause, by reading |
+| --- | --- | --- |
+| 3500196 | A restored office names a validator whose retirement it has lost, and a second one forks. It has no abandonment | The known stall of seed 97139 |
+| 3500004 | An office is restored twice from one backup, and enrols a charger each time without a reservation. A contact then fails on a head's signature | Probably one index for two keys, as after `--only-office`. Not traced further |
