@@ -8,7 +8,7 @@
 
 **Fix.** The office signs `WaiveTerminalHead` for an unsealed log whose ending is unknown, and then never reissues by that head. Validators drop the limit; a seal still binds them. It signs in two cases:
 
-- It lacks the cited head, no longer waits for it, and sees that more is decided than is final.
+- It lacks the cited head, and no longer waits for it.
 - The charger is convicted or has forked, and no other copy of the office can have signed since the decision. Such a copy may have reissued the credit, so after a restore the branch stays unratified, which is a known issue.
 
 **Model.** The exemption from convergence now covers only entries beyond a seal. `UnwaivedTerminalHead` violates convergence, and `ReissueAfterWaiver` single booking. The model has no second copy that lacks the waiver.
@@ -22,5 +22,6 @@
 | Option | Why |
 | --- | --- |
 | Validators drop the limit once the successor is abandoned too | A forker could show the cited head to the office alone, which would reissue while they ratify the other branch |
+| Waive only if more is decided than is final at the office | An independent test, by a model, showed that the office itself may have finalized the entry, while cut-off validators wait (`decision_that_is_final_at_the_office_spreads_although_the_cited_head_is_lost`) |
 | A charger without its entries cites none | It misses a terminal entry that is lost after the move, and the entries of 0.5.0 |
 | The office seals the decided head | A seal claims to list all that can be final, and makes the office replace the rest |

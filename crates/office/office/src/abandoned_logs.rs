@@ -62,7 +62,7 @@ impl<'a> AbandonedLogs<'a> {
             let head = directory.find_successor_log(log).and_then(|successor| replica.find_cited_head(successor));
             head.is_some_and(|head| {
                 if node.find_conviction(log).is_none() && replica.get_held_length(log) < head.length {
-                    return node.get_decided_length(log) > replica.get_final_length(log);
+                    return true;
                 }
                 // Another copy of the office may have reissued the credit before it learned of the fork.
                 let number = directory.find_succession(log).map(|record| record.value.number);

@@ -188,14 +188,12 @@ impl ConsensusContext<'_> {
         }
     }
 
-    /// Under a closed plan, nobody ratifies what the seal excludes. Without a conviction, it takes a proof to make the
-    /// office waive a cited head.
+    /// Under a closed plan, nobody ratifies what the seal excludes.
     fn find_provable_length(&self, log: ChargerId) -> u32 {
         let succession = self.consensus.find_succession(log, self.replica);
         let plan = succession.and_then(|succession| succession.find_plan(self.replica.get_confirmed_plan(log)));
         let lacks_entries = self.replica.get_certified_length(log) > self.replica.get_held_length(log);
-        let is_limited = self.replica.get_log(log).get_ballot().is_sealed() || self.evidence.is_convicted(log);
-        match lacks_entries || !is_limited || plan.is_some_and(|plan| plan.is_open) {
+        match lacks_entries || plan.is_some_and(|plan| plan.is_open) {
             true => u32::MAX,
             false => self.find_followed_ratification_limit(log),
         }

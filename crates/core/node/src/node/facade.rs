@@ -155,11 +155,6 @@ impl Node {
         self.consensus.find_succession(log, &self.replica)
     }
 
-    /// Returns the length of `log` that a decision proof shows, or that a blocking set claims to have accepted.
-    pub fn get_decided_length(&self, log: ChargerId) -> u32 {
-        self.consensus.get_decision_cache().get_length(log).max(self.replica.get_log(log).get_blocking_set_length())
-    }
-
     /// Returns the other chargers whose statements can matter here, for any log.
     pub fn collect_members(&self) -> BTreeSet<ChargerId> {
         self.consensus

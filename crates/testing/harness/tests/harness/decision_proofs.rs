@@ -178,6 +178,48 @@ fn certificate_is_ratified_without_the_statements_of_its_signers() {
     assert_final_everywhere(&cooperative, &survivors, origin, branch.get_claim(3));
 }
 
+fn encode_log(cooperative: &Cooperative, holder: ChargerId, log: ChargerId) -> Vec<u8> {
+    let replica = cooperative.machines[holder].get_node().get_replica();
+    let segments = replica.read_segments(log, 0, replica.get_held_length(log));
+    SegmentWriter::encode_all(&Vec::from_iter(segments.map(Cow::into_owned)))
+}
+
+/// Appends more entries than the guard of `origin` holds.
+fn overflow_guard(cooperative: &mut Cooperative, origin: ChargerId) {
+    for index in 0..2_000 {
+        let (time, node) = (cooperative.time, get_node(cooperative, origin));
+        node.append_entry(vec![Operation::OpenAccount { driver: DriverId(100 + index) }], &[], time).unwrap();
+        node.persist_own_log().unwrap();
+    }
+}
+
+#[test]
+fn decision_that_is_final_at_the_office_spreads_although_the_cited_head_is_lost() {
+    let (mut cooperative, origin) = (create_running_cooperative(), ChargerId(8));
+    let claim = sell_energy(&mut cooperative, DriverId(0), origin);
+    run_days(&mut cooperative, 1, &[8, 0, 1, 2, 3, 4, 5, 12]);
+    assert_final_everywhere(&cooperative, &[12], origin, claim);
+    cooperative.replace_courier();
+    overflow_guard(&mut cooperative, origin);
+    cooperative.machines[origin].replace_data_disk(MemoryDisk::new());
+    Replacements::new(&mut cooperative.office).set_retiring_chargers(LOST.map(ChargerId).into());
+    Replacements::new(&mut cooperative.office).set_destroyed_chargers(LOST.map(ChargerId).into());
+    let successor = abandon_logs(&mut cooperative, list_chargers(0..9));
+    abandon_logs(&mut cooperative, [successor]);
+    run_days(&mut cooperative, 1, &[8]);
+    // The lagging validators get the cited head before any vote.
+    let (records, time) = (cooperative.list_office_records(), cooperative.time);
+    let first_entry = encode_log(&cooperative, origin, successor);
+    for charger in [6, 7, 9, 10, 11].map(ChargerId) {
+        let node = get_node(&mut cooperative, charger);
+        records.iter().for_each(|record| node.receive_record(record.clone(), time).unwrap());
+        node.receive_segments(&first_entry).unwrap();
+        node.commit(time).unwrap();
+    }
+    run_days(&mut cooperative, 4, &SURVIVORS);
+    assert_final_everywhere(&cooperative, &SURVIVORS, origin, claim);
+}
+
 /// The origin then writes more entries than its guard holds, and loses them before or after its terminal entry. Its
 /// successor cites their head. They come back after the office's waiver.
 #[test]
@@ -185,11 +227,7 @@ fn decision_spreads_although_the_cited_head_is_lost() {
     for has_terminal_entry in [false, true] {
         let (mut cooperative, origin) = (create_running_cooperative(), ChargerId(8));
         let claim = finalize_on_echoes(&mut cooperative, origin);
-        for index in 0..2_000 {
-            let (time, node) = (cooperative.time, get_node(&mut cooperative, origin));
-            node.append_entry(vec![Operation::OpenAccount { driver: DriverId(100 + index) }], &[], time).unwrap();
-            node.persist_own_log().unwrap();
-        }
+        overflow_guard(&mut cooperative, origin);
         Replacements::new(&mut cooperative.office).set_retiring_chargers(LOST.map(ChargerId).into());
         Replacements::new(&mut cooperative.office).set_destroyed_chargers(LOST.map(ChargerId).into());
         let successor = abandon_logs(&mut cooperative, list_chargers(0..9));
@@ -199,9 +237,7 @@ fn decision_spreads_although_the_cited_head_is_lost() {
             cooperative.replace_courier();
             assert_eq!(cooperative.machines[origin].charger.get_id(), successor);
         }
-        let replica = cooperative.machines[origin].get_node().get_replica();
-        let segments = replica.read_segments(origin, 0, replica.get_held_length(origin));
-        let lost_entries = SegmentWriter::encode_all(&Vec::from_iter(segments.map(Cow::into_owned)));
+        let lost_entries = encode_log(&cooperative, origin, origin);
         cooperative.machines[origin].replace_data_disk(MemoryDisk::new());
         run_days(&mut cooperative, 1, &SURVIVORS[..6]);
         abandon_logs(&mut cooperative, [successor]);
