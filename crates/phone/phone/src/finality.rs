@@ -3,18 +3,14 @@
 
 use std::collections::BTreeSet;
 
-use cowbridge_protocol::{ChargerId, EntryId, Receipt, Scope, VotePhase};
+use cowbridge_protocol::{ChargerId, EntryId, Receipt, VotePhase};
 
 use crate::{Phone, PhoneError};
 
 impl Phone {
     /// Returns whether a charger other than `witness` has accepted `entry` in a statement, or has also called it final.
     fn is_corroborated(&self, witness: ChargerId, entry: EntryId) -> bool {
-        let (cache, valleys) = (&self.relay.statements, self.get_directory().get_valleys());
-        // The log's own valley goes first, because most other signers do not cover it.
-        let neighbors = valleys.find_valley(entry.log).into_iter().flat_map(|valley| &valleys.get_valley(valley).logs);
-        let statements = neighbors.filter_map(|&id| cache.get_statement(id, Scope::Primary));
-        let mut statements = statements.chain(cache.list_statements()).filter(|statement| statement.signer != witness);
+        let mut statements = self.relay.statements.list_statements().filter(|statement| statement.signer != witness);
         self.wallet.finality_witnesses.get(&entry).is_some_and(|&first| first != witness)
             || statements.any(|statement| statement.get_length(entry.log, VotePhase::Accepted) > entry.sequence)
     }
