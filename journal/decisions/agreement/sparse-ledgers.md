@@ -22,7 +22,7 @@ An idle valley gets its first snapshot as before, because that raises the rank o
 
 ## Results
 
-`cowbridge sim`, seed 1, one run each on a 32-core AMD EPYC at a load of 80 to 220, which up to triples CPU times. [The cost of a contact](../../runs/cpu-time.md) has the profiles and the final figures.
+`cowbridge sim`, seed 1, one run each on a 32-core AMD EPYC at a load of 80 to 220, which up to triples CPU times. [Where the CPU time goes](../../runs/cpu-time.md) has the profiles and the final figures.
 
 | | CPU, s | Bytes per contact, up / down | Finality, p50 / p99 |
 | --- | --- | --- | --- |
