@@ -18,7 +18,7 @@ Both seeds are now in the default run. None of this changes the product.
 
 ## New seeds
 
-With these checks and [the limit on accepts](accept-beyond-the-seal.md), 1,100 new seeds of the lifecycle with abandonments ran, 300 of each other theme, 150 of the main swarm, and 300 each of `split_validators`, `random_forks` and `honest_claims`. Two of the first failed, and were shrunk:
+With these checks and [the limit on accepts](accept-beyond-the-seal.md), 1,750 new seeds of the lifecycle with abandonments ran, 300 of each other theme, 150 of the main swarm, and 300 each of `split_validators`, `random_forks` and `honest_claims`. Only the last 400 of the first had every later fix of the seals. Two of the 1,750 failed, and were shrunk:
 
 | Seed | Shrunk script | Cause, by reading |
 | --- | --- | --- |

@@ -137,8 +137,11 @@ impl ConsensusContext<'_> {
     /// Lists the certified and the sealed heads that the followed branch of log `id` lacks. The node fetches them even
     /// if no member claims them.
     fn list_required_heads(&self, id: ChargerId) -> Vec<Claim> {
-        let sealed_heads = self.list_office_heads(id).iter().filter(|head| !self.replica.holds_claim(id, head));
-        sealed_heads.copied().chain(self.replica.find_foreign_certified_claim(id)).collect()
+        let sealed_heads = self.list_office_heads(id).iter().copied().chain(self.list_closed_log_heads(id));
+        sealed_heads
+            .filter(|head| !self.replica.holds_claim(id, head))
+            .chain(self.replica.find_foreign_certified_claim(id))
+            .collect()
     }
 
     fn resolve_fork(&mut self, id: ChargerId, fork: &mut Fork, claims: Vec<ForeignClaim>) {

@@ -16,6 +16,7 @@ use cowbridge_protocol::{ChargerId, Claim, VotePhase};
 
 use super::ConsensusContext;
 use super::fork::{Branch, Fork, Trace, trace_claim};
+use crate::ValleyState;
 use crate::replica::BallotEditor;
 
 impl ConsensusContext<'_> {
@@ -98,6 +99,21 @@ impl ConsensusContext<'_> {
     pub(super) fn list_office_heads(&self, id: ChargerId) -> &[Claim] {
         let is_office = self.replica.get_own_log().is_none();
         is_office.then(|| self.replica.get_directory().get_plans().find_seal(id)).flatten().unwrap_or_default()
+    }
+
+    /// Lists the heads that limit the ratification of log `id`, if it is abandoned and convicted. A charger takes no
+    /// further entries of such a log, and so must fetch these by hash.
+    pub(super) fn list_closed_log_heads(&self, id: ChargerId) -> Vec<Claim> {
+        let directory = self.replica.get_directory();
+        let is_certified = |valley| self.replica.get_valley_target(valley) == ValleyState::Certified;
+        if !directory.is_abandoned(id)
+            || !self.evidence.is_convicted(id)
+            || self.replica.get_own_log().is_none()
+            || directory.get_valleys().find_valley(id).is_none_or(is_certified)
+        {
+            return Vec::new();
+        }
+        directory.get_plans().find_seal(id).map_or_else(|| Vec::from_iter(self.find_successor_head(id)), Vec::from)
     }
 
     /// Returns the sealed heads of log `id`, if it is abandoned. A charger gets them only if the log has a successor.

@@ -252,6 +252,30 @@ fn decision_spreads_although_the_cited_head_is_lost() {
     }
 }
 
+/// Both branches of the origin have the witness's entries. Validator 11 learns of the fork before it has the sealed
+/// branch, and the new set has no quorum without it.
+#[test]
+fn validator_fetches_the_sealed_head_of_a_convicted_log() {
+    let (mut cooperative, origin, survivors) = (create_running_cooperative(), ChargerId(8), [6, 7, 9, 11, 12]);
+    let claim = finalize_on_echoes(&mut cooperative, origin);
+    let twin = cooperative.machines[origin].duplicate().unwrap();
+    cooperative.buy_energy(DriverId(2), origin, 200).unwrap();
+    let other_branch = encode_log(&cooperative, origin, origin);
+    cooperative.machines[origin] = twin;
+    overflow_guard(&mut cooperative, origin);
+    Replacements::new(&mut cooperative.office).set_retiring_chargers(LOST.map(ChargerId).into());
+    Replacements::new(&mut cooperative.office).set_destroyed_chargers(LOST.map(ChargerId).into());
+    abandon_logs(&mut cooperative, list_chargers(0..9));
+    run_days(&mut cooperative, 3, &[6, 7, 8, 9, 10]);
+    assert!(get_reissued_wh(&cooperative, origin) > 0);
+    let sealed_branch = encode_log(&cooperative, origin, origin);
+    let node = get_node(&mut cooperative, RELAY);
+    [other_branch, sealed_branch].iter().for_each(|branch| _ = node.receive_segments(branch).unwrap());
+    assert!(node.find_conviction(origin).is_some());
+    run_days(&mut cooperative, 4, &survivors);
+    assert_final_everywhere(&cooperative, &survivors, origin, claim);
+}
+
 fn destroy_valley(cooperative: &mut Cooperative) {
     Replacements::new(&mut cooperative.office).set_retiring_chargers(list_chargers(0..9));
     Replacements::new(&mut cooperative.office).set_destroyed_chargers(list_chargers(0..9));
