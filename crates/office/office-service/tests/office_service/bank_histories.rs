@@ -483,3 +483,9 @@ fn books_equal_the_bank_and_nobody_is_paid_twice() {
         assert!(seen_states.contains(state), "no history reaches state={state}");
     }
 }
+
+/// In this history the bank reverses an unmatched payment, and a later list names its member.
+#[test]
+fn list_with_a_payment_that_was_reversed_while_unmatched_is_accepted() {
+    check_history(52);
+}

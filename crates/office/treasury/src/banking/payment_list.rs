@@ -196,6 +196,8 @@ impl<'a> PaymentList<'a> {
         is_repeated: bool,
     ) -> Result<PaymentOutcome> {
         let is_other_member = match stored.state {
+            // The bank has reversed it before anybody was credited.
+            Reversed if stored.member_id.is_none() => false,
             Credited | Refunded | Reversed => {
                 stored.member_id != Members::new(self.treasury).get_member(&payment.member_id)?.member_id
             }
