@@ -25,3 +25,10 @@
 | Waive only if more is decided than is final at the office | An independent test, by a model, showed that the office itself may have finalized the entry, while cut-off validators wait (`decision_that_is_final_at_the_office_spreads_although_the_cited_head_is_lost`) |
 | A charger without its entries cites none | It misses a terminal entry that is lost after the move, and the entries of 0.5.0 |
 | The office seals the decided head | A seal claims to list all that can be final, and makes the office replace the rest |
+
+## Leads, from an independent reading
+
+- The waiver of a lost head does not ask whether another copy of the office holds that head, and has reissued by it. A seal still binds every party that has it.
+- `books.rs` counts vouchers under `find_terminal_head`, which ignores the waiver, if a terminal entry comes back.
+- A validator takes at most 4,096 entries that it cannot check, and fetches a sealed head only for a convicted log. So it may never trace a longer one.
+- No test has a charger that has pruned, or started from a snapshot, beside a seal, apart from the swarm's few such seeds.
