@@ -57,3 +57,7 @@ Hours at p50, p62.5 and p90 of those chargers' pairs. Each row is alone, unless 
 - **Wrong guess: the drain is slow,** because an overloaded charger takes records before distant entries. That is at most 1.1% of the pairs.
 - **Each percent of window gains 0.3 to 0.36 h.** Free statements would gain about 5 h, and [blocks without signatures](quiet-chargers.md#a-second-look) about 3 h. Seeds 11 and 13 need 17 h.
 - The order of a short upload to a busy charger was not varied.
+
+## With the denser summaries and statements
+
+`low-traffic` 11 with `--allowance-days 3`, also with the downloads by destination, takes 44.0 / 117 h, which is **still 1.51 times the limit** at p99. The published figure is 44.1 / 118 h. Certification takes 108 h at p99 instead of 112. That is one run, cut after four days of its drain, so both checks of promise 6 are inconclusive. Seeds 12 and 13 were not run.
