@@ -9,7 +9,7 @@
 **Fix.** A date selects money only across a change of the payout or the VAT rate.
 
 - For each such change the office signs `RequireSignedDates`. Wallets sign from 30 days before it until 30 days after it or after the record. The activation of format 5 adds one for the last change.
-- A signed sale bounds all later ones in its log, like a cited grant, by the earlier of its two dates. So one wrong phone moves no bound forward. The bound also holds for wallets of earlier releases.
+- A signed sale bounds all later ones in its log, like a cited grant, by the earlier of its booked and its signed date. So a wrong phone at a right charger moves no bound forward. The first version also counted a charger's date that the office had ruled out: an independent test, by a model, kept the old bound that way, without an alarm. The bound also holds for wallets of earlier releases.
 
 **Tests.** `signing_periods` in the office's service; `tests/upgrade/test_format_5.py`, with a wallet and a charger of 0.5.0.
 

@@ -62,3 +62,22 @@ fn backdated_sale_does_not_earn_the_former_payout() {
         );
     }
 }
+
+/// C5 dates the signed sale before the grant that it cites, so the books use the driver's date.
+#[test]
+fn signed_sale_with_an_impossible_date_bounds_later_ones() {
+    let mut cooperative = create_cooperative();
+    // No entry can be dated before the founding.
+    cooperative.advance_time(20 * DAY_S);
+    cooperative.buy_credit(0, ChargerId(5), "B", "4.00");
+    cooperative.advance_time(10 * DAY_S);
+    cooperative.call(build_price(40, 10));
+    cooperative.advance_time(2 * DAY_S);
+    cooperative.visit_office(0);
+    plug_in_with_lags(&mut cooperative, 0, 10_000, [20 * DAY_S, 0]);
+    cooperative.advance_time(50 * DAY_S);
+    plug_in_with_lags(&mut cooperative, 0, 10_000, [55 * DAY_S, 0]);
+    cooperative.spread_updates();
+    let payout = cooperative.call(ListPayouts { period: None }).1.remove(0);
+    assert_eq!([payout.payable_minor, payout.withheld_minor], [0, 400]);
+}

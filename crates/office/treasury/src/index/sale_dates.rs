@@ -43,7 +43,7 @@ pub(crate) struct SaleChecker<'a> {
     tariffs: ChargerTariffs<'a>,
     rates: RateReader<'a>,
     /// A lower bound on the next entry's date: the time of the newest grant that the entries so far cite, or the earlier
-    /// of the two dates of a signed sale among them.
+    /// of the booked and the signed date of a signed sale among them.
     pub citation_time: i64,
 }
 
@@ -130,10 +130,10 @@ impl<'a> SaleChecker<'a> {
                     let rate_id = rate_id.map_err(|_| OfficeError::LedgerIncomplete { log_count: 1 })?;
                     let offset_minutes = entry.state.get_last_report().map_or(0, |it| it.report.clock_offset_minutes);
                     let is_clock_unset = entry_time + 60 * i64::from(offset_minutes) <= roster_time;
-                    sale = Some(self.check_payment(rate_id, [entry_time, signed_time], is_clock_unset));
+                    let sale = sale.insert(self.check_payment(rate_id, [entry_time, signed_time], is_clock_unset));
                     let is_signed = entry.state.get_block_rates().is_some_and(|it| it.get_minute_offset().is_some());
                     if is_signed {
-                        self.raise_citation_time(entry_time.min(signed_time));
+                        self.raise_citation_time(sale.start_time.min(signed_time));
                     }
                 }
                 _ => {}

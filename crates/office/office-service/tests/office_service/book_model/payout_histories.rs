@@ -128,15 +128,7 @@ impl History {
         self.cooperative.phones[0] = phone;
         let times = [errors_s[1], errors_s[0]].map(|error_s| (self.cooperative.advance_time(0) + error_s) / 60 * 60);
         let payee = self.tenures[&charger].0.clone();
-        let sale = Sale {
-            charger,
-            sequence: terms.sequence,
-            payee,
-            times,
-            bound_time: times[0].min(times[1]),
-            billed_kwh,
-            ..Sale::default()
-        };
+        let sale = Sale { charger, sequence: terms.sequence, payee, times, billed_kwh, ..Sale::default() };
         self.trace.push(format!("  errors_s={errors_s:?} {sale:?}"));
         self.model.sales.push(sale);
     }

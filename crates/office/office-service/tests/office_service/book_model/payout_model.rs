@@ -27,8 +27,6 @@ pub struct Sale {
     pub times: [i64; 2],
     /// Earlier dates are impossible, because the log has a later grant or sale.
     pub min_time: i64,
-    /// The earlier of the two dates that the log has.
-    pub bound_time: i64,
     /// The payment less what the closes at the office have returned.
     pub billed_kwh: i64,
     /// At both `times`. `None` until the office has booked the sale.
@@ -51,7 +49,7 @@ impl PayoutModel {
     pub fn book_sale(&mut self, index: usize, grant_time: i64) {
         let charger = self.sales[index].charger;
         let earlier_sales = self.sales[..index].iter().filter(|sale| sale.charger == charger);
-        let bound_time = earlier_sales.map(|sale| sale.bound_time).fold(grant_time, i64::max);
+        let bound_time = earlier_sales.map(|sale| sale.times[0].min(sale.times[1])).fold(grant_time, i64::max);
         let sale = &mut self.sales[index];
         sale.min_time = bound_time - 86_400;
         if sale.times[0] < sale.min_time {
