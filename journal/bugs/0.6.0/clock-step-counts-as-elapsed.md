@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Rejected.** A monotonic clock. It stands still while a machine is suspended, and the readings already show a step. Distrusting every such difference at once: a step is as likely to be a correction as a fault. So a step and a power cut with no visit between them still misdate sales until two members have come.
+**Rejected.** A monotonic clock. It stands still while a machine is suspended, and the readings already show a step. Distrusting every such difference at once: a step is as likely to be a correction as a fault.
+
+**Open.** The possible step is only in memory, and the timer stores the time with it. So a restart before the next visit keeps it: `forward_step_is_reverted_after_a_restart` is the expected failure. Untried: storing the step in a file of its own.

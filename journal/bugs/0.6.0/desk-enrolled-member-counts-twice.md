@@ -6,10 +6,12 @@
 
 **Cause.** Only the second phone's key record has the member's hash, so the two counted as two members.
 
-**Fix.** A member has at most one phone without a hash, and all others share one. The median therefore takes only the phones with a hash or only those without, whichever are more. A member counts once in either.
+**Fix.** A member has at most one phone without a hash, and all others share one. So a side of the vote that has both kinds of phone counts one less, and the time moves only with a majority of at least two.
 
-**Test.** `desk_enrolled_member_sets_unset_clock.py`, on real processes.
+**Test.** `desk_enrolled_member_sets_unset_clock.py` and `two_kinds_of_members_let_one_phone_date_sale.py`, on real processes.
 
 **Cost.** Where both kinds visit, it can take three members instead of two to set such a clock.
+
+**A first fix failed.** It counted only the more frequent kind. An independent test, by a model, showed that one slow phone then outvoted three honest members, two of whom were of the other kind.
 
 **Rejected.** Ignoring phones without a hash: founding members have none. A new record at the link: it would not repair the links that exist.

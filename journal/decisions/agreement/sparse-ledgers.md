@@ -11,7 +11,7 @@
 
 | Rule | Why |
 | --- | --- |
-| A validator counts the rounds in which a valley has checked entries, a plan or a first snapshot that its certificate lacks. A new certificate lowers that *wait* to its own age | It measures how long signatures take here. The node's own clock and its certificates are the only inputs, so a liar cannot lengthen it by a date |
+| A validator counts the rounds in which it holds a proposal that it has signed, or may sign entries or a plan that the certificate lacks. A new certificate lowers that *wait* to its own age | It measures how long signatures take here. The node's own clock and its certificates are the only inputs, so a liar cannot lengthen it by a date |
 | A gap between two commits counts as 16 rounds at most | A charger that was switched off, or whose clock has stepped, has not waited |
 | From a wait of 70 rounds on, only the multiples of 27, 81 or 243 have a proposer: the greatest of those that is at most half of the wait | All validators thin out the same rounds without a message, so the valley has one proposal per interval, not one per validator |
 | The intervals are odd | Every fourth round may name a new snapshot, which others may be unable to sign. With powers of two every proposal would |
@@ -30,7 +30,7 @@ An idle valley gets its first snapshot as before, because that raises the rank o
 | The rule for snapshots, and cheaper handling of proposals | 535 | 29,095 / 20,905 | 9,075 / 22,489 h |
 | The intervals too | 110 | 4,657 / 3,566 | 9,075 / 22,489 h |
 
-The age of the certified heads at quiet chargers is the same in the last two rows. With the intervals, the first charger held at most 170 proposals in the sampled rounds, and had a certificate and a snapshot of every valley with entries from round 4,480 on. The thresholds were chosen once, and not tuned.
+The age of the certified heads at quiet chargers is the same in the last two rows. With the intervals, the first charger held at most 170 proposals in the sampled rounds, and had a certificate and a snapshot of every valley with entries from round 4,480 on. Since the wait [counts only missing signatures](../../bugs/0.6.0/idle-rounds-delay-certificates.md), a contact has 5,847 / 4,094 B. The thresholds were chosen once, and not tuned.
 
 **Cost.** After a valley of a sparse ledger has waited five weeks or more, its next certificate can come up to half of that wait later, and at most 243 rounds; each silent proposer adds an interval. Entries become final by votes meanwhile. The wait is in memory, so a restart resumes the full rate for five weeks. A validator of 0.5.0 keeps its rate, and the others sign its proposals.
 

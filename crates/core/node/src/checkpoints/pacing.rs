@@ -7,6 +7,7 @@
 use cowbridge_protocol::{ChargerId, ValleyIndex};
 
 use super::rounds::MAX_LATE_ROUNDS;
+use super::signer::outranks_with_commitments;
 use super::{Certifier, Checkpoints};
 use crate::Replica;
 use crate::consensus::Committee;
@@ -72,13 +73,20 @@ impl Checkpoints {
 }
 
 impl Certifier<'_> {
+    /// Returns whether only signatures are missing for a new certificate of `valley`: `signer` has signed a proposal, or
+    /// may sign further entries or a newer plan.
+    fn awaits_signatures(&self, valley: ValleyIndex, signer: ChargerId) -> bool {
+        let held = self.checkpoints.cache.get_valley(valley);
+        held.list_proposals().iter().any(|proposal| proposal.has_signer(signer))
+            || outranks_with_commitments(held.get_rank(), 0, valley, self.get_succession(valley), self.replica)
+    }
+
     /// Counts the rounds since the last call as a wait of `valley`, and returns the rounds between two of its proposals.
-    pub(super) fn update_wait(&mut self, valley: ValleyIndex) -> u32 {
+    pub(super) fn update_wait(&mut self, valley: ValleyIndex, signer: ChargerId) -> u32 {
         let last_round = self.checkpoints.get_progress(valley).wait.update_round.replace(self.round);
         // A node without visitors has not waited for signatures. The limit also covers a step of the clock.
         let round_count = self.round.saturating_sub(last_round.unwrap_or(self.round)).min(MAX_LATE_ROUNDS);
-        let is_waiting =
-            round_count > 0 && self.checkpoints.awaits_certificate(self.get_committee(valley), self.replica);
+        let is_waiting = round_count > 0 && self.awaits_signatures(valley, signer);
         let wait = &mut self.checkpoints.get_progress(valley).wait;
         if is_waiting {
             wait.round_count = wait.round_count.saturating_add(round_count);

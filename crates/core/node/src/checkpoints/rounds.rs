@@ -66,7 +66,7 @@ impl Certifier<'_> {
     /// Proposes in the last round that is the node's, if that has news and no later proposer has taken over.
     fn propose_checkpoint(&mut self, valley: ValleyIndex, proposer: ChargerId) {
         let (succession, current_round) = (self.get_succession(valley), self.round);
-        let interval = self.update_wait(valley);
+        let interval = self.update_wait(valley, proposer);
         let next_round = self.checkpoints.get_progress(valley).next_round.get_or_insert(current_round);
         // After a step back of the clock, it starts anew.
         let first_round = if *next_round > current_round + 1 { current_round } else { *next_round };

@@ -27,16 +27,28 @@ fn collect_hashes(heads: &[CheckpointHead], replica: &Replica) -> Option<Vec<Has
     heads.iter().map(|head| replica.get_hash(head.log, head.prefix.length)).collect()
 }
 
-/// Returns false if no checkpoint that [`draft_checkpoint`] can return outranks `certified_rank`. It hashes nothing.
-pub(super) fn may_outrank(
+/// Returns whether all that the node may sign of `valley`, with `commitment_count` commitments, outranks
+/// `certified_rank`. It hashes nothing.
+pub(super) fn outranks_with_commitments(
     certified_rank: CheckpointRank,
+    commitment_count: u8,
     valley: ValleyIndex,
     succession: &Succession,
     replica: &Replica,
 ) -> bool {
     let (logs, plan) = (&replica.get_directory().get_valleys().get_valley(valley).logs, succession.get_newest().plan);
     let entry_count = logs.iter().map(|&log| u64::from(find_signable_length(log, plan, succession, replica))).sum();
-    entry_count > 0 && CheckpointRank { plan, entry_count, commitment_count: MAX_PROPOSED_COUNT as u8 } > certified_rank
+    entry_count > 0 && CheckpointRank { plan, entry_count, commitment_count } > certified_rank
+}
+
+/// Returns false if no checkpoint that [`draft_checkpoint`] can return outranks `certified_rank`.
+pub(super) fn may_outrank(
+    certified_rank: CheckpointRank,
+    valley: ValleyIndex,
+    succession: &Succession,
+    replica: &Replica,
+) -> bool {
+    outranks_with_commitments(certified_rank, MAX_PROPOSED_COUNT as u8, valley, succession, replica)
 }
 
 /// Returns a checkpoint of all that the node may sign of `valley` under the newest plan of `succession`, if

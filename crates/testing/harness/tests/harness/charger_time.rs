@@ -127,6 +127,19 @@ fn forward_step_that_a_visitor_contradicts_is_not_stored() {
 }
 
 #[test]
+#[should_panic(expected = "a stored step is reverted")]
+fn forward_step_is_reverted_after_a_restart() {
+    let (mut cooperative, step_s) = (Cooperative { time: 20 * DAY_S, ..Cooperative::default() }, 60 * DAY_S);
+    cooperative.run_relay_contact(SELLER);
+    cooperative.machines[SELLER].charger.get_node_mut().save_clock(3_600, cooperative.time + step_s).unwrap();
+    cooperative.machines[SELLER].restart(0);
+    run_contact_with_errors(&mut cooperative, STRANGER, 0, step_s);
+    cooperative.machines[SELLER].restart(0);
+    run_contact_with_errors(&mut cooperative, DriverId(0), 0, UNSET_ERROR_S);
+    assert_eq!(measure_entry_error_hours(&cooperative), 0, "a stored step is reverted");
+}
+
+#[test]
 fn slow_visitor_does_not_revert_the_time_that_the_timer_has_observed() {
     let mut cooperative = Cooperative { time: 20 * DAY_S, ..Cooperative::default() };
     cooperative.run_relay_contact(SELLER);
