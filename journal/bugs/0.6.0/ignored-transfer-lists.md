@@ -1,4 +1,4 @@
-# A weekly charger ignored the transfer lists that it had received
+# A weekly charger ignored the transfer lists that it had received: a fix that was undone
 
 **Who found it.** `sim` on a small `weekly`, after [the rule for overloaded chargers](overloaded-chargers.md).
 
@@ -6,11 +6,13 @@
 
 **Cause.** A charger read a list only if it held that valley as certified. Nearly all transfers come from the nearest valleys, which it follows however far it lags in them. So it waited for every earlier entry.
 
-**Fix.** It also reads the list of any other valley than its own, if it lacks entries under that certificate.
+**Fix, in commit 17eebff2.** It also reads the list of any other valley than its own, if it lacks entries under that certificate.
 
 **What failed.** The first version read the own valley's list too. That list omits the transfers within the valley, so the charger took them for absent, and would have passed over them for good. The test of the own valley showed it, by passing where it had to fail.
 
-**Tests.** `transfers_from_other_valleys_precede_the_backlog_and_none_is_lost_or_repeated` and `charger_that_lags_in_a_followed_or_applied_valley_takes_its_transfers_and_requests_from_the_list_once`.
+**Why it was undone.** An independent test, by a model, found no credit spent twice. But after a purchase from such a transfer, the wallet showed a debt of 26 kWh where the driver had 13 kWh. That is the open bug `listed_transfer_shows_as_debt.py`, which otherwise needs over 2,560 logs; the fix brought it to any charger that lags. A wrong balance is worse than a late transfer. Once the wallet counts a listed transfer rightly, that commit can be applied again.
+
+**Test.** `transfers_from_other_valleys_precede_the_backlog_and_none_is_lost_or_repeated` is the expected failure.
 
 **Cost.** No bytes. A charger that lags decrypts each new list, and rewrites `certified-transfers` at most once a round or per transfer to itself.
 

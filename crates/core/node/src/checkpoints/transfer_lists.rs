@@ -1,4 +1,4 @@
-//! Computes the transfer lists that checkpoints commit to, and reads those whose entries the node lacks.
+//! Computes the transfer lists that checkpoints commit to, and reads those of certified valleys.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,7 +7,6 @@ use cowbridge_ledger::Transfer;
 use cowbridge_protocol::codec::encode;
 use cowbridge_protocol::{
     ChargerId, Checkpoint, Entry, EntryId, ListedItem, ListedKind, Operation, OperationsReader, TransferList,
-    ValleyIndex,
 };
 
 use super::Certifier;
@@ -94,13 +93,6 @@ pub(super) fn compute_transfer_list(
     TransferList::from_items(checkpoint, items, replica.get_directory())
 }
 
-/// Returns whether a charger outside `valley` lacks entries under its `checkpoint`. A list omits the transfers within its
-/// valley, so a charger there would take them for absent and pass over them.
-fn lags_in_foreign_valley(checkpoint: &Checkpoint, valley: ValleyIndex, replica: &Replica) -> bool {
-    replica.get_own_log().is_some_and(|log| replica.get_directory().get_valleys().find_valley(log) != Some(valley))
-        && checkpoint.heads.iter().any(|head| head.prefix.length > replica.get_held_length(head.log))
-}
-
 impl Certifier<'_> {
     /// Near the validators, where certificates arise, the node computes their lists. Elsewhere phones bring them.
     pub fn compute_transfer_lists(&mut self) {
@@ -117,8 +109,8 @@ impl Certifier<'_> {
         }
     }
 
-    /// Reads each new list of a valley that is certified, or foreign with certified entries that the node lacks. It reads
-    /// them again in each round, and after a change of the valleys' states or bases.
+    /// Reads each new list of a certified valley, and all of them again in each round and after a change of the valleys' states
+    /// or bases.
     pub fn read_transfer_lists(&mut self) {
         let valleys =
             Vec::from_iter(self.replica.get_directory().get_valleys().list_valleys().map(|(valley, _)| valley));
@@ -134,15 +126,16 @@ impl Certifier<'_> {
         let base_round_sum = certified.filter_map(|(valley, _)| find_base_round(valley)).sum();
         let readers = (targets, self.round, base_round_sum);
         let has_new_readers = self.checkpoints.list_readers.as_ref() != Some(&readers);
-        for (&valley, &target) in valleys.iter().zip(&readers.0) {
-            let Some(list) = self.checkpoints.cache.get_valley(valley).transfers.get_list() else { continue };
-            let (checkpoint, rank) = (list.get_checkpoint(), list.get_checkpoint().compute_rank());
-            let is_read = self.checkpoints.progress.get(&valley).is_some_and(|progress| progress.read_rank == rank);
-            if (is_read && !has_new_readers) || self.find_federation(valley, checkpoint).is_none() {
+        for (&valley, _) in valleys.iter().zip(&readers.0).filter(|&(_, &target)| target < ValleyState::Followed) {
+            let list = self.checkpoints.cache.get_valley(valley).transfers.get_list();
+            let Some(list) = list.filter(|list| self.find_federation(valley, list.get_checkpoint()).is_some()) else {
                 continue;
-            }
-            self.checkpoints.progress.entry(valley).or_default().read_rank = rank;
-            if target < ValleyState::Followed || lags_in_foreign_valley(checkpoint, valley, self.replica) {
+            };
+            let (read_rank, rank) = (
+                &mut self.checkpoints.progress.entry(valley).or_default().read_rank,
+                list.get_checkpoint().compute_rank(),
+            );
+            if std::mem::replace(read_rank, rank) != rank || has_new_readers {
                 self.replica.read_transfer_list(valley, list, self.round);
             }
         }

@@ -119,31 +119,6 @@ fn certified_transfer_is_spent_once_and_its_validators_agree_in_any_state() {
     assert!(cooperative.machines.iter().all(|machine| machine.get_node().get_evidence().is_empty()));
 }
 
-#[test]
-fn charger_that_lags_in_a_followed_or_applied_valley_takes_its_transfers_and_requests_from_the_list_once() {
-    for state in [ValleyState::Followed, ValleyState::Applied] {
-        let (mut cooperative, mut branch) = (create_cooperative(), Branch::new(&FOUNDING, ORIGIN));
-        get_node(&mut cooperative, DISTANT).force_valley_state("valley-0", Some(state));
-        let order =
-            TransferOrder { driver: DriverId(1), source: DISTANT, destination: ORIGIN, limit_wh: 9_000, nonce: 5 };
-        branch.append_operations(vec![Operation::TransferRequest(FOUNDING.sign_order(order).into())], &[]);
-        branch.append_transfer(DRIVER, DISTANT, 7_000);
-        certify_branch(&mut cooperative, &branch);
-        deliver_list(&mut cooperative, DISTANT);
-        assert_eq!(drain_escrow(&mut cooperative, DRIVER), OPENING_WH + 7_000, "state={state:?}");
-        assert_eq!(cooperative.machines[DISTANT].get_node().get_replica().get_held_length(ORIGIN), 0);
-        cooperative.machines[DISTANT].restart(0);
-        get_node(&mut cooperative, DISTANT).force_valley_state("valley-0", Some(state));
-        cooperative.gossip_among(&list_chargers(0..13));
-        assert_eq!(cooperative.machines[DISTANT].get_node().get_replica().get_final_length(ORIGIN), 2);
-        let amounts_wh = [DRIVER, DriverId(1)].map(|driver| drain_escrow(&mut cooperative, driver));
-        assert_eq!(amounts_wh, [0, OPENING_WH - 9_000], "state={state:?}");
-        cooperative.gossip_among(&list_chargers(0..13));
-        assert_eq!(cooperative.machines[0].list_final_payments(DISTANT).len(), 2, "state={state:?}");
-        assert!(cooperative.machines.iter().all(|machine| machine.get_node().get_evidence().is_empty()));
-    }
-}
-
 /// Lets `charger` hold valley 0 as distant, until its next start.
 fn force_distant(cooperative: &mut Cooperative, charger: ChargerId) {
     force_certified(cooperative, charger);
