@@ -124,7 +124,7 @@ impl ChargerStatus {
             missing_entry_count: node.missing_entry_count,
             recovering_log_count: node.recovering_log_count,
             record_count: node.record_count,
-            skipped_record_count: charger.get_node().count_skipped_records(cowbridge_runtime::get_unix_time()),
+            skipped_record_count: charger.get_node().count_skipped_records(),
             lacking: charger.get_node().list_incomplete_logs().into_iter().map(describe_log).collect(),
             valleys: charger.get_node().list_valley_statuses(),
             open_session_count: charger.list_open_sessions().count(),

@@ -96,7 +96,7 @@ impl GossipView<'_> {
     }
 
     /// Returns a summary without `statements`, and with only the tips of the logs. See [`Self::prepare_positions`].
-    pub fn summarize_replica(&self, salt: &Salt, round: u32) -> Summary {
+    pub fn summarize_replica(&self, salt: &Salt) -> Summary {
         let mut lag_entry_count = 0_u32;
         let logs = Vec::from_iter(self.replica.list_logs().iter().map(|log| {
             lag_entry_count = lag_entry_count.saturating_add(log.count_lagging_entries());
@@ -106,7 +106,7 @@ impl GossipView<'_> {
         let is_low_traffic = self.gossip.contact_rate.is_low() && !self.consensus.is_validator();
         Summary {
             logs,
-            records: limit_record_runs(self.replica.collect_known_records(round), salt),
+            records: limit_record_runs(self.replica.collect_known_records(self.evidence.get_convictions()), salt),
             requested_heads: (self.evidence.get_vote_paths().list_requested_heads())
                 .chain(self.consensus.list_requested_heads(salt))
                 .take(MAX_REQUESTED_HEAD_COUNT)

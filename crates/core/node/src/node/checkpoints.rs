@@ -11,7 +11,7 @@ use crate::{Node, Verdict};
 
 impl Node {
     pub(super) fn begin_certification(&mut self, time: i64) -> Certifier<'_> {
-        let round = self.estimate_round(time);
+        let round = self.replica.get_directory().get_roster().compute_round(self.estimate_true_time(time));
         let Self { identity, replica, store, evidence, consensus, checkpoints, .. } = self;
         Certifier { identity, replica, store, evidence, consensus, checkpoints, round }
     }

@@ -145,11 +145,6 @@ impl Node {
         if median.abs_diff(time) > TOLERANCE_S as u64 { median } else { time }
     }
 
-    /// Returns the round of [`Self::estimate_true_time`].
-    pub(super) fn estimate_round(&self, time: i64) -> u32 {
-        self.replica.get_directory().get_roster().compute_round(self.estimate_true_time(time))
-    }
-
     /// Returns the time with which to date an entry. Only a clock that is certainly wrong is replaced.
     pub fn correct_entry_time(&self, time: i64) -> i64 {
         if self.is_clock_unset(time) { self.estimate_true_time(time) } else { time }

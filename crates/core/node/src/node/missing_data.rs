@@ -36,11 +36,11 @@ impl Node {
 
     /// Counts the record numbers that the node lacks below the highest that it holds of each epoch. A record that a
     /// restore of the office has lost stays among them.
-    pub fn count_skipped_records(&self, time: i64) -> u64 {
+    pub fn count_skipped_records(&self) -> u64 {
         let mut end = 0;
         let count_skipped = |run: &std::ops::Range<RecordNumber>| {
             run.start - std::mem::replace(&mut end, run.end).max(Epoch::from_record(run.start).get_first_number())
         };
-        self.replica.collect_known_records(self.estimate_round(time)).iter().map(count_skipped).sum()
+        self.replica.collect_known_records(self.evidence.get_convictions()).iter().map(count_skipped).sum()
     }
 }

@@ -196,7 +196,7 @@ impl Node {
         for run in self.replica.get_out_of_order_blocks().list_runs() {
             self.begin_consensus().attach_blocks(run.log);
         }
-        let summary = self.get_gossip_view().summarize_replica(salt, self.estimate_round(time));
+        let summary = self.get_gossip_view().summarize_replica(salt);
         Summary { statements: self.consensus.summarize_statements(&self.replica, time, salt), ..summary }
     }
 

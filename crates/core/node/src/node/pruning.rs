@@ -8,23 +8,6 @@ use super::valley_snapshots::is_snapshot_builder;
 use crate::replica::PruningLimits;
 use crate::{Node, ValleyState};
 
-/// The records that one active valley lets the charger prune.
-struct ValleyLimit {
-    record_end: RecordNumber,
-    has_base: bool,
-    is_idle: bool,
-}
-
-/// Returns the number below which records may be pruned. Some base must list those that every valley needs, such as the
-/// drivers' keys. If it is that of a valley which is not idle, the idle ones set no limit.
-fn combine_valley_limits(mut limits: Vec<ValleyLimit>) -> RecordNumber {
-    if limits.iter().any(|limit| limit.has_base && !limit.is_idle) {
-        limits.retain(|limit| !limit.is_idle);
-    }
-    let has_base = limits.iter().any(|limit| limit.has_base);
-    limits.iter().map(|limit| limit.record_end).min().filter(|_| has_base).unwrap_or(0)
-}
-
 impl Node {
     /// The charger prunes once its data directory approaches `byte_count`. It exceeds that rather than prune what it must
     /// keep.
@@ -36,7 +19,7 @@ impl Node {
     /// Begins a pass over the archive, if one is due. Returns whether it has.
     pub(super) fn schedule_cleaning(&mut self, time: i64) -> bool {
         let Some(files) = self.store.select_obsolete_files(&self.replica) else { return false };
-        let round = self.estimate_round(time);
+        let round = self.replica.get_directory().get_roster().compute_round(self.estimate_true_time(time));
         let limits =
             self.replica.read_backup_watermark().map(|watermark| self.compute_pruning_limits(&watermark, round));
         self.store.schedule_cleaning(files, limits.unwrap_or_default(), &self.replica);
@@ -48,8 +31,8 @@ impl Node {
         let (valleys, mut applied_valleys) = (replica.get_directory().get_valleys(), Vec::new());
         let backed_up = RecordSet::from_iter(watermark.records.iter().filter(|run| !run.is_empty()).cloned());
         let mut unsaved = replica.get_held_records().iter().flat_map(|run| backed_up.gaps(run));
-        let backed_up_end = unsaved.next().map_or(RecordNumber::MAX, |run| run.start);
-        let mut valley_limits = Vec::new();
+        let mut record_end = unsaved.next().map_or(RecordNumber::MAX, |run| run.start);
+        let mut has_active_base = false;
         for (index, valley) in valleys.list_valleys() {
             // An applied valley replays from its base, and builds the next snapshot from it.
             let is_applied = replica.get_valley_target(index) == ValleyState::Applied;
@@ -57,9 +40,11 @@ impl Node {
                 if is_applied { replica.find_base_snapshot(index) } else { replica.find_certified_snapshot(index) };
             let is_validated = is_applied && is_snapshot_builder(index, &self.consensus, replica, &self.store);
             let requires_complete = is_validated && replica.expects_complete_snapshot(index, round);
-            if let Some(record_end) = replica.find_prunable_record_end(index, requires_complete) {
-                let (has_base, is_idle) = (snapshot.is_some(), replica.is_idle_valley(index, round));
-                valley_limits.push(ValleyLimit { record_end, has_base, is_idle });
+            if let Some(end) =
+                replica.find_prunable_record_end(index, requires_complete, self.evidence.get_convictions())
+            {
+                record_end = record_end.min(end);
+                has_active_base |= snapshot.is_some();
             }
             applied_valleys.extend(snapshot.filter(|_| is_applied).and(Some(index)));
             let Some(snapshot) = snapshot.filter(|_| !self.must_keep_entries(index)) else { continue };
@@ -68,7 +53,7 @@ impl Node {
             };
             valley.logs.iter().for_each(|&log| lengths[log] = find_limit(log));
         }
-        let record_end = combine_valley_limits(valley_limits).min(backed_up_end);
+        let record_end = if has_active_base { record_end } else { 0 };
         PruningLimits { lengths, record_end, valleys: applied_valleys }
     }
 

@@ -11,6 +11,7 @@ use cowbridge_sync::RecordSet;
 use super::records::{Records, decode_record};
 use super::valley_snapshots::subtract_records;
 use crate::Replica;
+use crate::store::Convictions;
 
 impl Records {
     /// Returns every number that the archive's index may have.
@@ -28,15 +29,16 @@ impl Replica {
         self.records.sparse.contains(&number)
     }
 
-    /// Returns the records that the node does not request in `round`.
+    /// Returns the records that the node does not request.
     ///
     /// One valley's snapshot says nothing of the records that another valley needs. So a sparse record counts only if it is
     /// known to be dead or kept, in every applied valley and for the charger itself.
-    pub(crate) fn collect_known_records(&self, round: u32) -> RecordSet {
+    pub(crate) fn collect_known_records(&self, convictions: &Convictions) -> RecordSet {
         if !self.has_sparse_records() {
             return self.records.held.clone();
         }
-        &self.records.held | &subtract_records(&self.collect_waived_records(round), &self.collect_unavailable_records())
+        &self.records.held
+            | &subtract_records(&self.collect_waived_records(convictions), &self.collect_unavailable_records())
     }
 
     /// Returns a number, at least `previous_end`, below which other validators probably hold the same records.

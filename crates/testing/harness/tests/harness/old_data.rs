@@ -300,7 +300,7 @@ fn charger_reports_the_record_and_the_entries_that_it_lacks() {
     let segments = Vec::from_iter(segments.into_iter().flatten().map(|segment| segment.into_owned()));
     let statements = Vec::from_iter(source.get_statements().list_statements().cloned());
     let own_length = source.get_replica().get_held_length(ChargerId(0));
-    assert_eq!((source.list_incomplete_logs(), source.count_skipped_records(cooperative.time)), (Vec::new(), 0));
+    assert_eq!((source.list_incomplete_logs(), source.count_skipped_records()), (Vec::new(), 0));
     let record = source.get_replica().read_record(64 * 50 - 1).unwrap();
 
     let node = cooperative.machines[QUIET].charger.get_node_mut();
@@ -312,10 +312,7 @@ fn charger_reports_the_record_and_the_entries_that_it_lacks() {
         missing_entry_count,
         missing_record: None,
     });
-    assert_eq!(
-        (node.list_incomplete_logs(), node.count_skipped_records(cooperative.time)),
-        (expected.into(), 64 * 50 - 1)
-    );
+    assert_eq!((node.list_incomplete_logs(), node.count_skipped_records()), (expected.into(), 64 * 50 - 1));
     node.receive_segments(&SegmentWriter::encode_all(&segments)).unwrap();
     node.commit(cooperative.time).unwrap();
     let expected = IncompleteLog { log: ChargerId(0), missing_entry_count: 0, missing_record: Some(0) };

@@ -240,7 +240,7 @@ pub fn catch_up(cooperative: &mut Cooperative, charger: ChargerId) {
     assert_eq!((status.unavailable, status.recovering_log_count, status.missing_entry_count), (None, 0, 0));
     assert_eq!(machine.list_final_claims(), reference.list_final_claims());
     assert!(encode_states(machine.get_node().get_replica()) == encode_states(reference.get_node().get_replica()));
-    assert_eq!((status.convicted, machine.get_node().count_skipped_records(cooperative.time)), (Vec::new(), 0));
+    assert_eq!((status.convicted, machine.get_node().count_skipped_records()), (Vec::new(), 0));
 }
 
 #[test]

@@ -10,10 +10,9 @@ use cowbridge_sync::RecordSet;
 
 use super::SNAPSHOT_INTERVAL_ROUNDS;
 use crate::Replica;
+use crate::store::Convictions;
 
 const COMPLETE_FORMAT: LedgerFormat = LedgerFormat::VERSION_5;
-/// Ten weeks. A valley that sells more often gets snapshots, and so never makes a node fetch pruned records again.
-const IDLE_ROUNDS: u32 = 2 * SNAPSHOT_INTERVAL_ROUNDS;
 
 pub(in crate::replica) fn collect_runs(runs: impl IntoIterator<Item = Range<RecordNumber>>) -> RecordSet {
     runs.into_iter().filter(|run| !run.is_empty()).collect()
@@ -73,20 +72,11 @@ impl Replica {
 
     /// Returns whether the node applies `valley`, and that has entries and can get more. Any other valley limits no pruning:
     /// the node fetches its records again once it does.
-    fn is_active_valley(&self, valley: ValleyIndex) -> bool {
+    fn is_active_valley(&self, valley: ValleyIndex, convictions: &Convictions) -> bool {
         let logs = &self.directory.get_valleys().get_valley(valley).logs;
         self.needs_records(valley)
-            && logs.iter().any(|&log| !self.directory.is_retired(log))
+            && logs.iter().any(|&log| !self.directory.is_retired(log) && !convictions.contains_key(&log))
             && (self.find_certified_snapshot(valley).is_some() || logs.iter().any(|&log| self.get_held_length(log) > 0))
-    }
-
-    /// Returns whether `valley` has had neither a snapshot nor an entry for [`IDLE_ROUNDS`], as if its chargers are convicted
-    /// or switched off. Only an entry can bring its next snapshot, and the node then fetches its records again.
-    pub(crate) fn is_idle_valley(&self, valley: ValleyIndex, current_round: u32) -> bool {
-        let logs = self.directory.get_valleys().get_valley(valley).logs.iter();
-        let entry_rounds = logs.filter_map(|&log| Some(self.get_prefix(log)?.get_minute() / ROUND_MINUTES));
-        let snapshot_round = self.find_certified_snapshot(valley).map(|snapshot| snapshot.scope.round);
-        snapshot_round.into_iter().chain(entry_rounds).all(|round| current_round.abs_diff(round) >= IDLE_ROUNDS)
     }
 
     /// Returns whether the next snapshot of `valley` is complete, and can be certified. Only a checkpoint with new entries
@@ -98,12 +88,13 @@ impl Replica {
             && entry_rounds.any(|entry_round| round.abs_diff(entry_round) < SNAPSHOT_INTERVAL_ROUNDS)
     }
 
-    /// Returns the sparse records that every active valley accounts for, unless it is idle. Only its validators need the
-    /// records for a valley's first snapshot, or for its first complete one.
-    pub(in crate::replica) fn collect_waived_records(&self, round: u32) -> RecordSet {
+    /// Returns the sparse records that every active valley accounts for. Only its validators need the records for a valley's
+    /// first snapshot, or for its first complete one.
+    pub(in crate::replica) fn collect_waived_records(&self, convictions: &Convictions) -> RecordSet {
         let mut waived = self.records.sparse.clone();
-        for (valley, catalog) in self.list_catalogs().filter(|&(valley, _)| self.is_active_valley(valley)) {
-            if (catalog.is_validated || catalog.get_newest().is_some()) && !self.is_idle_valley(valley, round) {
+        for (valley, catalog) in self.list_catalogs().filter(|&(valley, _)| self.is_active_valley(valley, convictions))
+        {
+            if catalog.is_validated || catalog.get_newest().is_some() {
                 waived = &waived & &self.collect_accounted_records(valley, catalog.requires_complete);
             }
         }
@@ -123,8 +114,9 @@ impl Replica {
         &self,
         valley: ValleyIndex,
         requires_complete: bool,
+        convictions: &Convictions,
     ) -> Option<RecordNumber> {
-        self.is_active_valley(valley).then_some(())?;
+        self.is_active_valley(valley, convictions).then_some(())?;
         let find_end = || {
             let base = self.open_base(valley)?;
             let covered = collect_runs(base.header.covered_records);
