@@ -16,12 +16,12 @@
 
 - The amount of a decision names a clock. If it names neither or both, it stands until its sales' figures change. It is then taken back, and the alarm returns.
 - An amount that the sales cannot give is refused, because a close may arrive between the alarm and the command.
-- If only an estimate separates a sale from the host at its signed date, the alarm names that host and `first_entry`. The drivers' amount pays that host, also after the close.
+- If only an estimate separates a sale from the host at its signed date, the alarm names that host and `first_entry`. The drivers' amount pays that host, also after the close, unless the payout is forfeited. An independent test, by a model, found that the first version then took it from the new host twice.
 
-**Tests.** `book_model::payout_histories`, two new ones in `signed_pricing`, and the four scripts. Without the fixes, 13 of the model's 16 default seeds fail. Of 400 further seeds, one failed because the model had skipped the state between two imports; with that repaired, it and 200 new ones pass. Earlier runs had shown errors of the model too: implied closes, replacement grants, the second of a price change, and an audit at a retired charger.
+**Tests.** `book_model::payout_histories`, three new ones in `signed_pricing`, and the four scripts. Without the fixes, 13 of the model's 16 default seeds fail. Of 400 further seeds, one failed because the model had skipped the state between two imports; with that repaired, it and 200 new ones pass. Earlier runs had shown errors of the model too: implied closes, replacement grants, the second of a price change, and an audit at a retired charger.
 
 **Cost.** One row per sale with two dates, and one indexed query per log with new sales and per late close. A change reads that log's disputed and decided sales again. Not measured at full size.
 
-**Still open.** A correction is withheld by the state of its own period. So, by reading, if a charger is convicted after a disputed sale was paid, a late close is deducted in full, and the part of the deduction that returns waits for `release-payout`.
+**Still open.** A correction is withheld by the state of its own period. So, by reading, if a charger is convicted after a disputed sale was paid, a late close is deducted in full, and the part of the deduction that returns waits for `release-payout`. The deduction of a forfeited sale is still offered to the treasurer.
 
 **Rejected.** A reversal and a new correction when a sale moves: a mistyped name would get a statement. Scaling an amount in between: no factor exists for another host's rate. Blocking the close when a signed date precedes a handover: any slow phone could.

@@ -1,13 +1,13 @@
 //! The books of sales whose rate and date the driver has signed.
 
 use cowbridge_office_service::health::GetHealth;
-use cowbridge_office_service::money::CorrectPayout;
+use cowbridge_office_service::money::{CorrectPayout, ReleasePayout};
 use cowbridge_payout_audit::ItemKind;
 use cowbridge_protocol::ChargerId;
 use cowbridge_treasury::{Correction, DAY_S};
 
 use crate::cooperative::{Cooperative, build_price};
-use crate::host_changes::{close_period, create_cooperative, set_host, set_host_at};
+use crate::host_changes::{close_period, create_cooperative, execute_sql, set_host, set_host_at};
 use crate::payout_audit::{audit_at_charger, export_host_file};
 use crate::retirements::list_alarm_kinds;
 use crate::tariffs::{
@@ -287,5 +287,28 @@ fn audit_lists_a_sale_with_two_dates_whichever_is_booked() {
         let items = audit_at_charger(&cooperative, &export_host_file(&cooperative, "Dairy"), &[]).assertions;
         let item = items.iter().find(|item| item.kind == ItemKind::OtherDate).unwrap();
         assert_eq!((item.entry_count, item.amount_minor), (1, Some(expected_minor)), "has_grant={has_grant}");
+    }
+}
+
+#[test]
+fn forfeited_sale_is_not_taken_from_the_new_host_again() {
+    for is_decided in [false, true] {
+        let mut cooperative = create_priced_cooperative();
+        set_host_at(&cooperative, "Dairy", 0);
+        cooperative.visit_office(0);
+        assert_eq!(buy_with_clock_errors(&mut cooperative, 0, 10_000, [0, 3 * HOUR_S]), Some(15_000));
+        cooperative.advance_time(HOUR_S);
+        set_host(&cooperative, "Inn");
+        cooperative.advance_time(3 * HOUR_S);
+        cooperative.spread_updates();
+        // Stands for a later sale with an impossible date.
+        execute_sql(&cooperative, "INSERT INTO misdated_sales VALUES (5, 1, 99)");
+        assert_eq!(close_period(&cooperative), [0, 0]);
+        if is_decided {
+            cooperative.call(build_sales_decision("C5", &list_questions(&cooperative)[0].0, -450));
+        }
+        assert_eq!(cooperative.call(ReleasePayout { charger: "C5".into(), is_forfeited: true }), 450);
+        assert!(!has_misdated_sale(&cooperative));
+        assert_eq!(close_period(&cooperative), [0, 0], "is_decided={is_decided}");
     }
 }

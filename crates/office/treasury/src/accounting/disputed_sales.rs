@@ -52,6 +52,7 @@ struct SaleRow {
     tariff_payout_minor_per_kwh: Option<u32>,
     host_payout_minor_per_kwh: Option<u32>,
     was_closed_without_host: bool,
+    is_forfeited: bool,
     has_corrected_rate: bool,
     corrected_rate: Option<u32>,
     is_disputed: bool,
@@ -156,7 +157,8 @@ impl<'a> DisputedSales<'a> {
         let (deduction_minor, mut former_host, mut is_disputed) = (excess_minor.max(0), None, false);
         if row.is_plausible {
             let former_payee = Hosts::new(self.treasury).find_estimated_payee(tenures, session, row.other_time)?;
-            if let Some(former_payee) = former_payee.filter(|it| Some(it) != payee.as_ref()) {
+            // No host has a forfeited payout, so none can pass it on.
+            if let Some(former_payee) = former_payee.filter(|it| Some(it) != payee.as_ref() && !row.is_forfeited) {
                 let amount_minor = round_to_minor(compute_signed_thousandths(Some(&former_payee))?);
                 (excess_minor, former_host) = (round_to_minor(thousandths), Some((former_payee, amount_minor)));
             }
@@ -172,6 +174,11 @@ impl<'a> DisputedSales<'a> {
     fn assess_sales(self, charger: ChargerId, first_sequence: u32) -> Result<Vec<AssessedSale>> {
         let sql = "SELECT other_dates.*, driver, start_time, paid_wh, tariff, returned_wh, duration_minutes,
                           payouts.period NOT NULL AND payee IS NULL AS was_closed_without_host,
+                          (withheld_minor != 0 OR EXISTS (SELECT 1 FROM late_withholdings CROSS JOIN payables AS late ON id = payable
+                                                          WHERE (late.period, late.charger) = (sessions.period, sessions.charger)))
+                          IS 1 AND (SELECT is_forfeited FROM payout_releases AS later
+                                    WHERE later.charger = sessions.charger AND later.period > sessions.period
+                                    ORDER BY later.rowid LIMIT 1) IS 1 AS is_forfeited,
                           is_corrected IS 1 AS has_corrected_rate, stated_host_rates.payout_minor_per_kwh AS corrected_rate,
                           (SELECT amount_minor FROM payout_corrections WHERE reference = decision) AS decided_amount_minor
                    FROM other_dates CROSS JOIN sessions USING (charger, sequence) LEFT JOIN payouts USING (period, charger)

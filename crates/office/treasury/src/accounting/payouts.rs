@@ -244,6 +244,8 @@ impl<'a> Payouts<'a> {
             "INSERT INTO payout_releases SELECT period, ?, ?, ? FROM open_period",
             (charger, amount_minor, is_forfeited),
         )?;
+        crate::DisputedSales::new(self.treasury).mark_changed_sales(charger, 0)?;
+        crate::DisputedSales::new(self.treasury).book_differences(time)?;
         let (kind, account) = if is_forfeited {
             ("payout forfeited", Account::Losses)
         } else {
