@@ -6,7 +6,10 @@ Steps: a driver is enrolled at the desk, is later linked to a member, and gets a
 from 0.20 to 1.00, 15 days ago. A restarts with a clock before the founding, and an honest member buys there. Both
 phones of the first member then buy with clocks that are 18 days slow. In the control, `collect` enrols the first phone.
 
-Expected: each member's 10 kWh cost 10.00. With the bug: they cost 2.00.
+Expected: each member's 10 kWh cost 10.00. Actual: they cost 2.00.
+
+Cause: crates/core/node/src/node/clock.rs identifies a member by the hash in the key record. The office signs no new key
+record when it links a driver to a member, so only the further phone has that hash.
 """
 
 from tampering_cooperative import DAY_S, OFFICE, require_condition, run_main

@@ -27,7 +27,7 @@ const MAX_SEARCHED_RECORD_COUNT: usize = 64;
 #[derive(Clone, Copy, Eq, PartialEq)]
 enum MemberKey {
     Hash([u8; 8]),
-    /// A driver whose key record names no member. It may be the first phone of one who has a further phone with a hash.
+    /// A driver whose key record names no member.
     Driver(DriverId),
 }
 
@@ -50,12 +50,6 @@ fn compute_lead_s(unix_minute: i32, time: i64) -> i64 {
     (i64::from(unix_minute) - time.div_euclid(60)).saturating_mul(60)
 }
 
-/// Counts distinct `keys`. If both kinds occur, two of them may be one member's.
-fn count_members(keys: impl Iterator<Item = MemberKey> + Clone) -> usize {
-    let (key_count, hash_count) = (keys.clone().count(), keys.filter(|key| matches!(key, MemberKey::Hash(_))).count());
-    key_count - usize::from((1..key_count).contains(&hash_count))
-}
-
 impl Clock {
     pub fn load(disk: &dyn Disk) -> Result<Self, StorageError> {
         let saved_time = load_or_default(disk, LAST_TIME_FILE, LAST_TIME_VERSION)?;
@@ -69,22 +63,15 @@ impl Clock {
         self.last_reading.map(|last| time.saturating_sub(last)).filter(|elapsed_s| ELAPSED_RANGE_S.contains(elapsed_s))
     }
 
-    /// Returns the median of the members' clocks at the reading `time`: it differs from `own_time` as far as a majority
-    /// of at least two members requires.
+    /// Returns the median of the members' clocks at the reading `time`. `own_time` breaks a tie, and outranks one member.
     fn compute_median(&self, time: i64, own_time: i64) -> i64 {
-        if self.measure_elapsed_s(time).is_none() {
+        if self.member_leads_s.len() < 2 || self.measure_elapsed_s(time).is_none() {
             return own_time;
         }
-        let times = self.member_leads_s.iter().map(|&(key, lead_s)| (key, time.saturating_add(lead_s)));
-        let has_majority = |&candidate: &i64| {
-            let is_supporter = |time| if candidate > own_time { time >= candidate } else { time <= candidate };
-            let [supporter_count, opponent_count] = [true, false].map(|expected| {
-                count_members(times.clone().filter(|&(_, time)| is_supporter(time) == expected).map(|(key, _)| key))
-            });
-            supporter_count > opponent_count.max(1)
-        };
-        let candidates = times.clone().map(|(_, time)| time).filter(has_majority);
-        candidates.max_by_key(|candidate| candidate.abs_diff(own_time)).unwrap_or(own_time)
+        let mut times = Vec::from_iter(self.member_leads_s.iter().map(|&(_, lead_s)| time.saturating_add(lead_s)));
+        times.extend(times.len().is_multiple_of(2).then_some(own_time));
+        times.sort_unstable();
+        times[times.len() / 2]
     }
 
     /// Reverts a possible step if `visitor_time` is nearer to the time without it.
