@@ -49,7 +49,7 @@ The last two were built first, on the word of a script that had compared them on
 
 ## Costs and limits
 
-- **The aim that `sim` gets no slower is missed where windows are short.** Encoding takes twice as long. By these times, that is about 2% of a run with 300 chargers; no release builds were compared. A contact that keeps 1.5 MB of its window only lists the common statements.
+- **The aim that `sim` gets no slower is missed where windows are short.** Encoding takes twice as long. A wrong guess from these times was 2% of a run with 300 chargers. In a profile of `medium-faults`, whose windows of 333 kB are not full, the coding and its references took 12%, and gained no finality. So it applies only in a window of under 400 B per log.
 - **A replaced reference loses the flight.** If a simultaneous contact replaces one between the summary and the first statement, the receiver skips the flight, and the next contact brings it. A checksum over the signatures detects that, so no signature fails. An upload never refers to the charger's own statement, which any commit can replace. How often this happens was not measured.
 - **What is left:** 279 of 623 B are signature, salt and digests, which no coding shortens.
 

@@ -25,7 +25,8 @@ pub(crate) struct FlightWriter<'s> {
     dictionary_encoder: Option<DictionaryEncoder>,
     /// The statements that the peer holds too, each with the age of the interest in it. That encoder takes them.
     common: Vec<(u16, &'s Arc<Statement>)>,
-    max_reference_count: usize,
+    /// `None` rules out the dictionary coding.
+    max_reference_count: Option<usize>,
     pub recorder: FlightRecorder<'s>,
 }
 
@@ -41,15 +42,18 @@ fn select_references(mut common: Vec<(u16, &Arc<Statement>)>, max_count: usize) 
 impl<'s> FlightWriter<'s> {
     pub fn offer_references(&mut self, common: Vec<(u16, &'s Arc<Statement>)>, flight_length: usize) {
         self.common = common;
-        self.max_reference_count = MAX_FLIGHT_REFERENCE_COUNT.min(flight_length * MAX_REFERENCES_PER_STATEMENT);
+        self.max_reference_count = Some(MAX_FLIGHT_REFERENCE_COUNT.min(flight_length * MAX_REFERENCES_PER_STATEMENT));
     }
 
     /// Returns false if `statement` does not fit.
     pub fn send_statement(&mut self, sender: &mut Sender, statement: &'s Arc<Statement>) -> bool {
         let statement_coding = sender.select_statement_coding();
-        if statement_coding == StatementCoding::Dictionary && statement.is_version_3 {
+        if statement_coding == StatementCoding::Dictionary
+            && statement.is_version_3
+            && let Some(max_count) = self.max_reference_count
+        {
             let encoder = self.dictionary_encoder.get_or_insert_with(|| {
-                DictionaryEncoder::new(select_references(std::mem::take(&mut self.common), self.max_reference_count))
+                DictionaryEncoder::new(select_references(std::mem::take(&mut self.common), max_count))
             });
             let is_sent = send_coding(sender, &mut self.recorder, statement, encoder.encode_statement(statement));
             if is_sent {

@@ -165,7 +165,12 @@ impl DownloadPolicy {
     /// A window is *short* if it is less than the `daily_bytes` that arrive at the charger, unless those are a burst:
     /// when a road reopens, records are as urgent as entries.
     pub fn is_short(window_bytes: usize, log_count: usize, daily_bytes: usize) -> bool {
-        window_bytes < daily_bytes.min(log_count * Self::MIN_USUAL_BYTES_PER_LOG)
+        window_bytes < daily_bytes && Self::is_below_usual_size(window_bytes, log_count)
+    }
+
+    /// Only in such a window do the shortest codings gain finality for their CPU time.
+    pub fn is_below_usual_size(window_bytes: usize, log_count: usize) -> bool {
+        window_bytes < log_count * Self::MIN_USUAL_BYTES_PER_LOG
     }
 
     pub fn select(phone: &Summary, window_bytes: usize, log_count: usize, daily_bytes: usize) -> Self {

@@ -38,9 +38,11 @@ impl<'s> StatementQueue<'s> {
 
     /// Lets the flight refer to `common`, the result of
     /// [`StatementCache::list_common_statements`](crate::StatementCache::list_common_statements). Call it once the flight
-    /// is complete, and before the first statement is sent.
-    pub fn with_references(mut self, common: Vec<(u16, &'s Arc<Statement>)>) -> Self {
-        self.writer.offer_references(common, self.flight.len() + self.deferred.len());
+    /// is complete, and before the first statement is sent. With `None` the flight has no dictionary coding.
+    pub fn with_references(mut self, common: Option<Vec<(u16, &'s Arc<Statement>)>>) -> Self {
+        if let Some(common) = common {
+            self.writer.offer_references(common, self.flight.len() + self.deferred.len());
+        }
         self
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cowbridge_protocol::{BLOCK_LENGTH, ChargerId, Claim, Directory, Evidence, RecordNumber, Valleys};
-use cowbridge_sync::policy::{LIMITS, SIZES, Share, UploadPolicy};
+use cowbridge_sync::policy::{DownloadPolicy, LIMITS, SIZES, Share, UploadPolicy};
 use cowbridge_sync::{
     CertifiedValleys, ContactError, EntryRequest, Link, LogPosition, MAX_ACCUSATION_BYTES_PER_CONTACT,
     MAX_REQUESTED_HEAD_COUNT, Message, Piece, RecordRequest, RecordSet, RequestedHead, Salt, Sender, StatementPosition,
@@ -130,9 +130,10 @@ impl Relay {
             None => Vec::new(),
         };
         let flight = self.statements.select_statement_batch(&positions, salt, window_bytes);
-        let mut common = self.statements.list_common_statements(&summary.statements, salt);
+        let mut common = DownloadPolicy::is_below_usual_size(window_bytes, directory.count_logs())
+            .then(|| self.statements.list_common_statements(&summary.statements, salt));
         // Any commit since the summary may have replaced the charger's own statement.
-        common.retain(|(_, statement)| Some(statement.signer) != charger);
+        common.iter_mut().for_each(|common| common.retain(|(_, statement)| Some(statement.signer) != charger));
         let mut statements = StatementQueue::new(flight, sender.allot_bytes(policy.statements))
             .with_references(common.clone())
             .with_memo(directory);

@@ -169,7 +169,8 @@ impl GossipView<'_> {
         time: i64,
     ) -> StatementQueue<'_> {
         let (cache, directory) = (self.consensus.get_statements(), self.replica.get_directory());
-        let common = cache.list_common_statements(&signers, salt);
+        let common = DownloadPolicy::is_below_usual_size(window_bytes, directory.count_logs())
+            .then(|| cache.list_common_statements(&signers, salt));
         let distant = policy.distant_statements.map(|share| {
             let mut positions = StatementPosition::extract_distant_signers(&mut signers);
             cache.remove_repeated_claims(&mut positions);

@@ -19,8 +19,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 static FOUNDING: LazyLock<Founding> = LazyLock::new(|| Founding::from_valley_sizes(&[2; 12]));
-/// Selects the dictionary coding, and holds every flight of these tests.
-const SHORT_WINDOW_BYTES: u32 = 1_400_000;
+/// Is under 400 B per log, which selects the dictionary coding, and holds every flight of these tests.
+const SHORT_WINDOW_BYTES: u32 = 9_500;
 
 /// Returns statements of different signers with any phases, flags, extensions and sizes. Lengths have up to
 /// `length_bits`, and often repeat.
@@ -219,7 +219,7 @@ fn only_wire_version_5_in_a_short_window_gets_the_dictionary_coding() {
             receiving.push(&sending.take_output()).unwrap();
             sending.push(&receiving.take_output()).unwrap();
             let queue = StatementQueue::new(vec![(0, &statements[10])], usize::MAX);
-            queue.with_references(vec![(0, &statements[0])]).send_rest(&mut Sender::new(&mut sending, 0));
+            queue.with_references(Some(vec![(0, &statements[0])])).send_rest(&mut Sender::new(&mut sending, 0));
             receiving.push(&sending.take_output()).unwrap();
             let Ok(Some(Message::CodedStatement(coding))) = receiving.receive_coded() else { panic!("no coding") };
             let is_decodable = cowbridge_protocol::StatementDecoder::default().decode_statement(&coding).is_ok();
@@ -265,15 +265,19 @@ fn downloads_and_uploads_refer_to_the_statements_of_both_ends() {
         };
         for charger in chargers {
             upload_statements(&mut cooperative, charger, &old);
-            visit_charger(&mut cooperative, charger);
+            old.iter().for_each(|_| _ = visit_charger(&mut cooperative, charger));
         }
         upload_statements(&mut cooperative, chargers[0], &new);
-        let byte_counts = chargers.map(|charger| visit_charger(&mut cooperative, charger));
-        assert_eq!(count_held_statements(&cooperative, chargers[1], &new), new.len());
+        // A short window carries one such large statement per contact.
+        let byte_counts =
+            chargers.map(|charger| new.iter().map(|_| visit_charger(&mut cooperative, charger)).sum::<usize>());
+        assert_eq!(count_held_statements(&cooperative, chargers[1], &new), new.len(), "window_bytes={window_bytes}");
         byte_counts
     };
-    let [short, long] = [SHORT_WINDOW_BYTES, DEFAULT_WINDOW_BYTES].map(count_contact_bytes);
-    assert!(short.iter().zip(long).all(|(short, long)| short + 1_000 * new.len() < long), "{short:?} {long:?}");
+    let short = count_contact_bytes(SHORT_WINDOW_BYTES);
+    for long in [1_400_000, DEFAULT_WINDOW_BYTES].map(count_contact_bytes) {
+        assert!(short.iter().zip(long).all(|(short, long)| short + 1_000 * new.len() < long), "{short:?} {long:?}");
+    }
 }
 
 /// Another contact has replaced a reference since the summary, or the phone lies about it.
