@@ -200,6 +200,8 @@ Measurements and reviews.
 - [The large runs of release 0.5.0](runs/large-runs-0.5.0.md)
 - [New seeds on release 0.5.0](runs/final-seeds-0.5.0.md)
 - [Where the time goes at full size](runs/where-the-time-goes.md)
+- [Full windows at full size](runs/full-windows.md)
+- [The second fixes after 0.5.0: independent tests and open leads](runs/later-fixes-and-tests.md)
 - [Where the simulator's CPU time goes](runs/cpu-time.md)
 - [Release 0.5.0 as a new user](runs/independent-check-0.5.0-guides.md)
 - [Release 0.5.0: certificates, pruning and successor logs](runs/independent-check-0.5.0-ledger.md)

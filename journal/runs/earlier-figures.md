@@ -271,3 +271,20 @@ off for 14 trace hours, two had disks of 500 operations a second for 25 s, and o
 | Replay | 4.2 million contacts in 41 minutes |
 
 The example of the office's events, with 150 processes, took 52 CPU minutes and, with `--workers 16`, 27 minutes in all: one run of a development build, on 32 overloaded cores.
+
+## Release 0.5.0 against 0.4.0
+
+Both releases ran alternately on a busy 32-core AMD EPYC, three times each, with the reference scenarios and the [charger's benchmark](../../docs/charger-cost.md#figures). Costs are medians. A ratio below 1 favours this release.
+
+| | Release 0.4.0 | This release over it |
+| --- | --- | --- |
+| `medium-faults`: finality at p99, by seed | 68.9; 69.2; 68.5 h | 1.00; 1.00; 1.01 |
+| `low-traffic`: finality at p99 | 117; 94.6; 138 h | 1.01; 1.04; 0.98 |
+| `low-traffic`: until applied, at p99 | 246; 237; 266 h | 0.51; 0.45; 0.56 |
+| `low-traffic`: the backlog in week 4, at 0.54 and 0.61 visits a day | 314,000; 130,000 | 0.81; 0.98 |
+| `sim` of `medium-faults`: CPU time; memory | 25 minutes; 2.7 GiB | 1.28; 1.12 |
+| `sim` of `low-traffic`: the same | 41 minutes; 3.0 GiB | 1.16; 1.09 |
+| Average charger: CPU time per day | 2.27 s | 0.99, within the range of the runs |
+| Its memory with eight phones; its data directory | 127 MB; 55 MB | 0.87; 0.64 |
+| Its receipt latency at p99; round trips | 241 ms; 6 | 0.99, within the range; one more |
+| Its bytes written / learned | 0.88 | 1.15 |
