@@ -1,6 +1,18 @@
 # Where the simulator's CPU time goes
 
-**Result.** On `medium-faults` 104, this build took 2,050 CPU seconds. Release 0.4.0 ran beside it, and was stopped unfinished after 2,600. That one pair on a loaded machine probably overstates the gain, because what was removed waits for memory. By the shares below, about 15% of the time is gone, which from 1.25 gives about 1.05. The workplace sessions take about 1.8 times the time of release 0.4.0, instead of 23. [The manual](../../docs/performance.md) has the figures of an idle machine.
+**Result. Both targets are missed.** Over release 0.4.0, `sim` takes 1.23 times the CPU time on `medium-faults` (target 1.0), and 2.8 times on the workplace sessions (target 2), down from 23.
+
+These are release builds on an otherwise idle 32-core AMD EPYC, alternately, three runs each. Seconds are medians with their ranges. The workloads of one row ran at the same time, and each row had another machine.
+
+| Builds | `medium-faults` | Ratio | Workplace | Ratio |
+| --- | --- | --- | --- | --- |
+| 0.4.0; 902be15f | 1,207 (1,184 to 1,652); 1,694 (1,674 to 2,278) | 1.40 | 32.5 (31.2 to 38.8); 76.2 (72.3 to 105) | 2.34 |
+| 0.5.0; 61fe69bf | 1,782 (1,781 to 1,815); 2,043 (1,916 to 2,070) | 1.15 | | |
+| 0.4.0; 0a860288 | 1,541 (1,334 to 1,567); 1,888 (1,614 to 1,957) | **1.23** | 36.1 (35.4 to 37.0); 102 (89.3 to 107) | **2.82** |
+
+The seed is 106 in the second row, and 105 in the others. Only the last row limits the [dictionary coding](../decisions/gossip/statement-dictionary.md) to short windows. The last two have the [fix of the pacing](../bugs/0.6.0/idle-rounds-delay-certificates.md), which probably is what the workplace lost. Peak memory in the last row is 1.15 and 2.0 times that of 0.4.0.
+
+**A wrong guess:** the shares below, from a loaded machine, had suggested 1.05 and 1.8. What else took the gain on `medium-faults` was not traced.
 
 **Method.** Release builds under `perf record --call-graph dwarf`, one run each, on a 32-core AMD EPYC at a load of 70 to 220. At such loads CPU times differ by up to a factor of three, so only runs that ran side by side compare, and single gains are shares of a profile. A sample counts in the first row that its stack matches. About 5% of the stacks end in `memmove` or `memcmp`, and count as other.
 

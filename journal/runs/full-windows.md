@@ -21,9 +21,10 @@
 | `busy-liars` 11 | 47.7 / 72.5 (0.5.0) | 47.8 / 74.8 | No worse | 2 h worse at p99 |
 | `valley-liars` 21; 22 | 46.4 / 77.0; 48.3 / 74.9 | 46.3 / 76.6; 48.1 / 74.3 | No worse | Met, [after a correction](#what-failed) |
 | `low-traffic` 11 to 13, p99 over the limit | 1.51; 1.36; 1.49 (0.5.0) | 1.51; 1.35; 1.51 | 1.3 | **Missed** |
+| CPU time of `sim` over 0.4.0: `medium-faults`; workplace | About 1.25; 23 | 1.23; 2.8 | 1.0; 2 | [**Missed**](cpu-time.md) |
 | `triple` | 1.20 / 1.23 times the limit | Not run | 1.14 / 1.19 | |
 
-"Before" is 2bd2f441 where no release is named. Only `valley-liars` 21 ran on 0a860288, which limits the dictionary coding to windows of under 400 B per log; the runs with 250 kB are below that. The others ran on 6ea231df to 61fe69bf.
+"Before" is 2bd2f441 where no release is named. Only `valley-liars` 21 and the CPU times ran on 0a860288, which limits the dictionary coding to windows of under 400 B per log; the runs with 250 kB are below that. The others ran on 6ea231df to 61fe69bf.
 
 ## Where the time goes
 
